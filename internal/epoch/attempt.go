@@ -1,9 +1,17 @@
 package epoch
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/epoch/epochpb"
 )
 
 // persistentFailureDuration is how long a part of an epoch is retried before the epoch is published without it.
@@ -18,6 +26,104 @@ type attemptState struct {
 	wasInterrupted bool
 	stepFailures   failureTimer
 	edits          editFailures
+}
+
+// selectStepMode defers every step once an attempt that had the whole reserve has also lacked space.
+func (a *attemptState) selectStepMode(seal *ledgerpb.Seal) epochpb.StepMode {
+	switch {
+	case seal.GetRestartCount() > 1:
+		return epochpb.StepMode_STEP_MODE_DEFER_ALL
+	case a.stepFailures.isPersistent:
+		return epochpb.StepMode_STEP_MODE_DEFER_FAILED
+	default:
+		return epochpb.StepMode_STEP_MODE_STRICT
+	}
+}
+
+func (d *driver) attemptEpoch(ctx context.Context, number uint64, attempts *attemptState) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if attempts.wasInterrupted {
+		cancel = nil
+	}
+	err := d.runSteps(ctx, number, d.links.beginAttempt(cancel), attempts)
+	if err != nil && errors.Is(context.Cause(ctx), errDegradedLink) {
+		attempts.wasInterrupted, err = true, errDegradedLink
+	}
+	return err
+}
+
+// runSteps computes the epoch on some of the available nodes, and publishes it.
+func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64, attempts *attemptState) error {
+	timeout := attempts.stepTimeout
+	pacingDuration := time.Duration(d.computeLoadFactor() * float64(transport.SteadyPacingDuration))
+	// The three steps each have the timeout; this one bounds the leader's own work between them.
+	ctx, cancel := context.WithTimeout(ctx, 4*timeout+pacingDuration)
+	defer cancel()
+	sealed, err := d.loadSealedEpoch(ctx, number, countDiscards(d.Ledger.GetView()))
+	if err != nil {
+		return err
+	}
+	// startReview is skipped if the outcome of Publish stays unknown.
+	d.reviewer.queueErasures(sealed.erasedClients)
+	d.reviewer.startFirstReview(sealed.state)
+	view := d.Ledger.GetView()
+	if len(available) == 0 {
+		return errors.New("no voter is available")
+	}
+	candidates, owners := d.selectCandidates(d.Capacity.SelectWorkers(available), d.Capacity.SelectOwners)
+	workers, err := d.sumSlices(ctx, sealed, candidates, timeout)
+	if err != nil {
+		return err
+	}
+	request := &epochpb.AdvanceSeedsRequest{
+		Epoch: number, DiscardCount: sealed.countDiscards(), Workers: workers,
+		Voters: view.Control.Voters, Stamp: view.GetNextStamp(), Mode: attempts.selectStepMode(view.Control.Sealed),
+	}
+	var samples []*epochpb.Sample
+	var fetching errgroup.Group
+	fetching.Go(func() (err error) {
+		samples, err = d.fetchSamples(ctx, sealed, workers, timeout)
+		return err
+	})
+	advanceTime := time.Now()
+	advanced, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+pacingDuration, attempts.count == 1)
+	if err := errors.Join(err, fetching.Wait()); err != nil {
+		attempts.stepFailures.recordFailure()
+		return err
+	}
+	d.lastTransferDuration = time.Since(advanceTime)
+	edits := newEditor(sealed, advanced, view.Control, d.reviewer.forceSplit, &attempts.edits)
+	if err := d.proposePublish(ctx, edits, view); err != nil {
+		// No space or time is reserved for the edits, so they must not hold back the updates. A later review repeats the intents.
+		d.reviewer.intents = nil
+		return err
+	}
+	for _, event := range edits.publish.Events {
+		d.Logger.Info("published an event", "type", event.Type, "version", number, "group", event.Group,
+			"successor", event.Successor, "child", event.Child, "by_operator", event.ByOperator)
+	}
+	state, err := d.Catalog.Load(ctx, d.Ledger.GetView())
+	if err != nil {
+		return err
+	}
+	return d.reviewer.startReview(state, sealed, samples)
+}
+
+// proposePublish carries out the pending edits, and proposes the result.
+func (d *driver) proposePublish(ctx context.Context, edits *editor, view *ledger.View) error {
+	if err := d.editCatalog(ctx, edits, view); err != nil {
+		edits.failures.recordCause(err, edits.groupOperations...)
+		return err
+	}
+	if err := edits.sealed.addHistory(edits.publish, time.Now()); err != nil {
+		return err
+	}
+	if _, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: edits.publish}}); err != nil {
+		edits.recordProposalFailure(err, d.Ledger.GetView().Control)
+		return fmt.Errorf("propose Publish: %w", err)
+	}
+	return nil
 }
 
 // failureTimer tells a persistent failure from a transient one.

@@ -2,20 +2,14 @@ package epoch
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/epoch/capacity/capacitypb"
-	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
@@ -123,21 +117,7 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 			d.duration.Observe(time.Since(startTime).Seconds())
 			return
 		}
-		d.failureCount.Inc()
-		if attempts.count >= linkCheckAttempt {
-			d.links.requestCheck()
-		}
-		if attempts.count < stalledAttemptCount {
-			d.Logger.Warn("epoch attempt failed", "epoch", number, "attempt", attempts.count, "error", err)
-		} else {
-			d.Logger.Error("publication is stalled", "epoch", number, "attempt", attempts.count, "error", err)
-		}
-		if time.Since(attemptTime) >= attempts.stepTimeout {
-			attempts.stepTimeout *= 2
-		}
-		if d.Capacity.IsAnyBlobStoreFailing() {
-			d.restartEpoch(ctx)
-		}
+		d.handleFailure(ctx, number, attempts, time.Since(attemptTime), err)
 		if !syncutil.Sleep(ctx, delay) {
 			return
 		}
@@ -145,94 +125,24 @@ func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 	}
 }
 
-// restartEpoch frees the blobs of all failed attempts, so that the next one has the whole reserve.
-// Other failures do not call for it, since an attempt reuses the steps of the earlier ones.
-func (d *driver) restartEpoch(ctx context.Context) {
-	restart := &ledgerpb.RestartEpoch{Stamp: d.Ledger.GetView().GetNextStamp()}
-	// If this fails, so does the next attempt, and it is repeated.
-	_, _ = d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_RestartEpoch{RestartEpoch: restart}})
-}
-
-func (d *driver) attemptEpoch(ctx context.Context, number uint64, attempts *attemptState) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	if attempts.wasInterrupted {
-		cancel = nil
+// handleFailure prepares the attempt after one that has failed with cause.
+func (d *driver) handleFailure(ctx context.Context, number uint64, attempts *attemptState, duration time.Duration, cause error) {
+	d.failureCount.Inc()
+	if attempts.count < stalledAttemptCount {
+		d.Logger.Warn("epoch attempt failed", "epoch", number, "attempt", attempts.count, "error", cause)
+	} else {
+		d.Logger.Error("publication is stalled", "epoch", number, "attempt", attempts.count, "error", cause)
 	}
-	err := d.runSteps(ctx, number, d.links.beginAttempt(cancel), attempts)
-	if err != nil && errors.Is(context.Cause(ctx), errDegradedLink) {
-		attempts.wasInterrupted, err = true, errDegradedLink
+	if attempts.count >= linkCheckAttempt {
+		d.links.requestCheck()
 	}
-	return err
-}
-
-// runSteps computes the epoch on some of the available nodes, and publishes it.
-func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64, attempts *attemptState) error {
-	timeout := attempts.stepTimeout
-	pacingDuration := time.Duration(d.computeLoadFactor() * float64(transport.SteadyPacingDuration))
-	// The three steps each have the timeout; this one bounds the leader's own work between them.
-	ctx, cancel := context.WithTimeout(ctx, 4*timeout+pacingDuration)
-	defer cancel()
-	sealed, err := d.loadSealedEpoch(ctx, number, countDiscards(d.Ledger.GetView()))
-	if err != nil {
-		return err
+	if duration >= attempts.stepTimeout {
+		attempts.stepTimeout *= 2
 	}
-	// startReview is skipped if the outcome of Publish stays unknown.
-	d.reviewer.queueErasures(sealed.erasedClients)
-	d.reviewer.startFirstReview(sealed.state)
-	view := d.Ledger.GetView()
-	if len(available) == 0 {
-		return errors.New("no voter is available")
+	// A restart frees the blobs of all attempts, so that the next one has the whole reserve. It also ends the reuse
+	// of their steps, so no other failure calls for one. If the proposal fails, the next failed attempt repeats it.
+	if d.Capacity.LacksBlobStores() {
+		restart := &ledgerpb.RestartEpoch{Stamp: d.Ledger.GetView().GetNextStamp()}
+		_, _ = d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_RestartEpoch{RestartEpoch: restart}})
 	}
-	candidates, owners := d.selectCandidates(d.Capacity.SelectWorkers(available), d.Capacity.SelectOwners)
-	workers, err := d.sumSlices(ctx, sealed, candidates, timeout)
-	if err != nil {
-		return err
-	}
-	request := &epochpb.AdvanceSeedsRequest{Epoch: number, Workers: workers, Voters: view.Control.Voters, Stamp: view.GetNextStamp(), DefersAnyFailure: attempts.stepFailures.isPersistent}
-	request.DiscardCount = sealed.countDiscards()
-	var samples []*epochpb.Sample
-	var fetching errgroup.Group
-	fetching.Go(func() (err error) {
-		samples, err = d.fetchSamples(ctx, sealed, workers, timeout)
-		return err
-	})
-	advanceTime := time.Now()
-	advanced, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+pacingDuration, attempts.count == 1)
-	if err := errors.Join(err, fetching.Wait()); err != nil {
-		attempts.stepFailures.recordFailure()
-		return err
-	}
-	d.lastTransferDuration = time.Since(advanceTime)
-	edits := newEditor(sealed, advanced, view.Control, d.reviewer.forceSplit, &attempts.edits)
-	if err := d.proposePublish(ctx, edits, view); err != nil {
-		// No space or time is reserved for the edits, so they must not hold back the updates. A later review repeats the intents.
-		d.reviewer.intents = nil
-		return err
-	}
-	for _, event := range edits.publish.Events {
-		d.Logger.Info("published an event", "type", event.Type, "version", number, "group", event.Group,
-			"successor", event.Successor, "child", event.Child, "by_operator", event.ByOperator)
-	}
-	state, err := d.Catalog.Load(ctx, d.Ledger.GetView())
-	if err != nil {
-		return err
-	}
-	return d.reviewer.startReview(state, sealed, samples)
-}
-
-// proposePublish carries out the pending edits, and proposes the result.
-func (d *driver) proposePublish(ctx context.Context, edits *editor, view *ledger.View) error {
-	if err := d.editCatalog(ctx, edits, view); err != nil {
-		edits.failures.recordCause(err, edits.groupOperations...)
-		return err
-	}
-	if err := edits.sealed.addHistory(edits.publish, time.Now()); err != nil {
-		return err
-	}
-	if _, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: edits.publish}}); err != nil {
-		edits.recordProposalFailure(err, d.Ledger.GetView().Control.Generation)
-		return fmt.Errorf("propose Publish: %w", err)
-	}
-	return nil
 }

@@ -94,9 +94,9 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, view *ledger.View) 
 }
 
 // recordProposalFailure blames the operations only if the ledger has refused the content of the Publish command.
-// Neither a timeout nor a change to the membership generation is their fault.
-func (e *editor) recordProposalFailure(cause error, generation uint64) {
-	if errors.Is(cause, ledger.ErrRejected) && generation == e.publish.Generation {
+// Neither a timeout nor a new membership generation or a restart is their fault.
+func (e *editor) recordProposalFailure(cause error, control *ledgerpb.Control) {
+	if errors.Is(cause, ledger.ErrRejected) && control.Generation == e.publish.Generation && control.Sealed.GetRestartCount() == e.publish.RestartCount {
 		e.failures.recordCause(cause, e.groupOperations...)
 	}
 }

@@ -55,7 +55,8 @@ func advanceFirstGroup(t *testing.T, sealed *sealedEpoch, deltaValue float64, is
 		}
 		return sum, nil
 	}
-	return s.advanceSeed(t.Context(), 1, require.Value(s.gatherSum(1)))
+	result, err := s.advanceSeed(t.Context(), 1, require.Value(s.gatherSum(1)))
+	return result.record, result.tally, err
 }
 
 func TestNonFiniteReleaseKeepsItsUpdatesBuffered(t *testing.T) {
@@ -151,7 +152,7 @@ func TestOperationIsRejectedOnlyIfLedgerRefusesContentOfPublish(t *testing.T) {
 				e := newFailingEditor(t, failures)
 				require.NoError(t, e.applyOperation(t.Context(), encodeMerge(3, 4)))
 				rejection = e.publish.Outcomes[0].Rejection
-				e.recordProposalFailure(test.cause, test.generation)
+				e.recordProposalFailure(test.cause, &ledgerpb.Control{Generation: test.generation})
 				time.Sleep(persistentFailureDuration)
 			}
 			require.True(t, (rejection != "") == test.isRejectionExpected, "%+v: the rejection is %q", test, rejection)

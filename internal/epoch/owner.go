@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
-	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/engine"
@@ -87,13 +86,11 @@ func combineReplies(replies []*epochpb.AdvanceSeedsReply) *epochpb.AdvanceSeedsR
 // seedStep is the result of one seed, which a repeated attempt reuses. The order of a sum varies, so a second
 // computation would write other blobs, and the earlier ones stay until the epoch is published or restarted.
 type seedStep struct {
-	record *ledgerpb.Seed
-	tally  *ledgerpb.Tally
+	stepResult
 	// unreplicated has the blobs of the seeds that were stepped together, until they are durable on voters.
-	unreplicated   *atomic.Pointer[catalog.Batch]
-	voters         []uint64
-	stamp          uint64
-	isLearnerReset bool
+	unreplicated *atomic.Pointer[catalog.Batch]
+	voters       []uint64
+	stamp        uint64
 }
 
 // findSteps returns the earlier results of seeds for the same Voters and Stamp as in request, and the seeds that have none.
@@ -119,24 +116,12 @@ func (e *sealedEpoch) saveSteps(steps map[uint64]seedStep) {
 func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64, fetchTimes map[uint64]time.Time) (*epochpb.AdvanceSeedsReply, error) {
 	steps, remainingSeeds := sealed.findSteps(seeds, request)
 	if len(remainingSeeds) > 0 {
-		added, err := r.stepSeeds(ctx, sealed, request, remainingSeeds, fetchTimes, nil)
+		added, err := r.stepSeeds(ctx, sealed, request, remainingSeeds, fetchTimes)
 		if err != nil {
 			return nil, err
 		}
 		steps = append(steps, added...)
 	}
-	reply, err := r.replicateSteps(ctx, steps)
-	if err == nil || ctx.Err() != nil || len(sealed.updates) > 0 || !request.DefersAnyFailure && !r.Capacity.Reserve.IsSuspended() {
-		return reply, err
-	}
-	// A task that is suspended for disk space has no reserve for a release that becomes due. Without updates, a deferral needs no space.
-	if steps, err = r.stepSeeds(ctx, sealed, request, seeds, nil, err); err != nil {
-		return nil, err
-	}
-	return r.replicateSteps(ctx, steps)
-}
-
-func (r *Runner) replicateSteps(ctx context.Context, steps []seedStep) (*epochpb.AdvanceSeedsReply, error) {
 	reply := &epochpb.AdvanceSeedsReply{}
 	for _, step := range steps {
 		if batch := step.unreplicated.Load(); batch != nil {
@@ -156,8 +141,8 @@ func (r *Runner) replicateSteps(ctx context.Context, steps []seedStep) (*epochpb
 	return reply, nil
 }
 
-// stepSeeds computes and saves the steps of seeds. It only buffers their updates if deferralCause is set.
-func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64, fetchTimes map[uint64]time.Time, deferralCause error) ([]seedStep, error) {
+// stepSeeds computes and saves the steps of seeds.
+func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64, fetchTimes map[uint64]time.Time) ([]seedStep, error) {
 	sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, seeds, fetchTimes)
 	if err != nil {
 		return nil, err
@@ -168,7 +153,7 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 	defer r.stepping.Release(1)
 	steps, batch, unreplicated := map[uint64]seedStep{}, &catalog.Batch{}, &atomic.Pointer[catalog.Batch]{}
 	s := &stepper{
-		sealedEpoch: sealed, batch: batch, deferralCause: deferralCause, defersAnyFailure: request.DefersAnyFailure,
+		sealedEpoch: sealed, batch: batch, mode: request.Mode,
 		isLearnerLost: func(group *engine.Group, readError error) bool {
 			return r.Catalog.IsLearnerLost(ctx, group, readError, request.Voters)
 		},
@@ -182,11 +167,11 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 		},
 	}
 	for _, id := range seeds {
-		record, tally, err := s.advanceSeed(ctx, id, sums.getSum(id))
+		result, err := s.advanceSeed(ctx, id, sums.getSum(id))
 		if err != nil {
 			return nil, fmt.Errorf("advance seed %d: %w", id, err)
 		}
-		steps[id] = seedStep{record, tally, unreplicated, request.Voters, request.Stamp, s.isLearnerReset}
+		steps[id] = seedStep{result, unreplicated, request.Voters, request.Stamp}
 	}
 	unreplicated.Store(batch)
 	sealed.saveSteps(steps)

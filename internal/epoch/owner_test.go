@@ -15,15 +15,17 @@ import (
 )
 
 // The runner has no transport and the epoch no plan, so the seed cannot be stepped again.
-func TestRepeatedAttemptReusesAStepOnlyForTheSameVoters(t *testing.T) {
-	step := seedStep{&ledgerpb.Seed{Id: 1}, &ledgerpb.Tally{Group: 1, AppliedCount: 2}, &atomic.Pointer[catalog.Batch]{}, []uint64{1, 2, 3}, 0, false}
+func TestRepeatedAttemptReusesAStepOnlyForTheSameVotersAndStamp(t *testing.T) {
+	step := seedStep{stepResult{record: &ledgerpb.Seed{Id: 1}, tally: &ledgerpb.Tally{Group: 1, AppliedCount: 2}}, &atomic.Pointer[catalog.Batch]{}, []uint64{1, 2, 3}, 0}
 	sealed, seeds := &sealedEpoch{steps: map[uint64]seedStep{1: step}}, []uint64{1}
 	reply := require.Value(new(Runner).advanceChunk(t.Context(), sealed, &epochpb.AdvanceSeedsRequest{Voters: step.voters}, seeds, nil))
 	if !slices.Equal(reply.Seeds, []*ledgerpb.Seed{step.record}) || !slices.Equal(reply.Tallies, []*ledgerpb.Tally{step.tally}) {
 		t.Errorf("the reply is %v, expected the earlier step", reply)
 	}
-	if _, remainingSeeds := sealed.findSteps(seeds, &epochpb.AdvanceSeedsRequest{Voters: []uint64{1, 2, 4}}); !slices.Equal(remainingSeeds, seeds) {
-		t.Errorf("seeds %v remain for other voters, expected %v", remainingSeeds, seeds)
+	for _, request := range []*epochpb.AdvanceSeedsRequest{{Voters: []uint64{1, 2, 4}}, {Voters: step.voters, Stamp: 1}} {
+		if _, remainingSeeds := sealed.findSteps(seeds, request); !slices.Equal(remainingSeeds, seeds) {
+			t.Errorf("seeds %v remain for %v, expected %v", remainingSeeds, request, seeds)
+		}
 	}
 }
 

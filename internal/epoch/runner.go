@@ -4,7 +4,7 @@
 //
 //  1. The updates are cut into slices by ingress. A worker, normally that ingress, sums each slice per seed (worker.go).
 //  2. The owner of each seed adds the partial sums, steps the seed and replicates its blobs (owner.go).
-//  3. The leader carries out the reviewer's intents and the operator's requests (editor.go), and proposes Publish (driver.go).
+//  3. The leader carries out the reviewer's intents and the operator's requests (editor.go), and proposes Publish (attempt.go).
 //
 // Nothing before Publish has an effect but unreferenced blobs, so any step may be repeated on any node.
 // The ledger compares the published tallies with the updates that it accepted.

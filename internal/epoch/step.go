@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/storage/blob"
@@ -17,59 +18,59 @@ import (
 type stepper struct {
 	*sealedEpoch
 	batch *catalog.Batch
-	// defersAnyFailure is false while another owner or a later attempt may succeed where a blob cannot be read.
-	defersAnyFailure bool
-	// deferralCause, if set, is the failure of an earlier step of these seeds, which is not repeated.
-	deferralCause error
+	mode  epochpb.StepMode
 	// gatherSum returns a seed's sum again, since a step modifies it.
 	gatherSum      func(seed uint64) (*seedSum, error)
 	reportDeferral func(seed uint64, cause error)
 	isLearnerLost  func(group *engine.Group, readError error) bool
+}
 
-	// isLearnerReset is a result of the last advanceSeed.
+// stepResult is what an epoch has made of one seed.
+type stepResult struct {
+	record         *ledgerpb.Seed
+	tally          *ledgerpb.Tally
 	isLearnerReset bool
 }
 
-// advanceSeed steps the seed id. If that fails, it only buffers the seed's updates, so that one group does not stop the epoch.
-func (s *stepper) advanceSeed(ctx context.Context, id uint64, sum *seedSum) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
-	s.isLearnerReset = false
+// advanceSeed steps the seed id. If that fails for good, it only buffers the seed's updates, so that one group does not stop the epoch.
+func (s *stepper) advanceSeed(ctx context.Context, id uint64, sum *seedSum) (stepResult, error) {
 	if recovery, isRecovered := s.state.Recoveries[id]; isRecovered {
 		return s.deferStep(ctx, id, sum, fmt.Errorf("a discard has replaced the lost units %q", recovery.Units))
 	}
-	if s.deferralCause != nil {
-		return s.deferStep(ctx, id, sum, s.deferralCause)
+	if s.mode == epochpb.StepMode_STEP_MODE_DEFER_ALL {
+		return s.deferStep(ctx, id, sum, errors.New("no majority of the nodes can store the epoch's blobs"))
 	}
 	record, stepErr := s.stepSeed(ctx, id, sum.vectors)
-	if stepErr == nil || ctx.Err() != nil {
-		return record, sum.tally, stepErr
+	switch {
+	case stepErr == nil || ctx.Err() != nil:
+		return stepResult{record: record, tally: sum.tally}, stepErr
+	case errors.Is(stepErr, blob.ErrNotFound) && s.isLearnerLost(s.state.Groups[id], stepErr):
+		stepErr = fmt.Errorf("%w: %w", errLearnerLost, stepErr)
+	case s.mode == epochpb.StepMode_STEP_MODE_STRICT && !errors.Is(stepErr, catalog.ErrNonFinite):
+		return stepResult{}, stepErr
 	}
-	s.isLearnerReset = errors.Is(stepErr, blob.ErrNotFound) && s.isLearnerLost(s.state.Groups[id], stepErr)
-	if !s.isLearnerReset && !s.defersAnyFailure && !errors.Is(stepErr, catalog.ErrNonFinite) {
-		return nil, nil, stepErr
-	}
-	return s.deferFailedStep(ctx, id, stepErr)
-}
-
-// deferFailedStep is deferStep after a step that has modified the seed's sum.
-func (s *stepper) deferFailedStep(ctx context.Context, id uint64, stepErr error) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
 	sum, err := s.gatherSum(id)
 	if err != nil {
-		return nil, nil, err
+		return stepResult{}, err
 	}
 	return s.deferStep(ctx, id, sum, stepErr)
 }
 
-func (s *stepper) deferStep(ctx context.Context, id uint64, sum *seedSum, stepErr error) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
-	record, err := s.bufferSeed(ctx, id, sum.vectors)
+var errLearnerLost = errors.New("a vector of the group's learner is lost")
+
+// deferStep only buffers the updates of the seed id, because of cause. With a discard, it drops them if even that is not finite.
+func (s *stepper) deferStep(ctx context.Context, id uint64, sum *seedSum, cause error) (stepResult, error) {
+	resetsLearner := errors.Is(cause, errLearnerLost)
+	record, err := s.bufferSeed(ctx, id, sum.vectors, resetsLearner)
 	if errors.Is(err, catalog.ErrNonFinite) && s.isDiscardAllowed() {
 		sum.tally.AppliedCount, sum.tally.DiscardedCount = 0, sum.tally.AppliedCount+sum.tally.DiscardedCount
-		record, err = s.bufferSeed(ctx, id, engine.Sums{})
+		record, err = s.bufferSeed(ctx, id, engine.Sums{}, resetsLearner)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w; buffer the updates instead: %w", stepErr, err)
+		return stepResult{}, fmt.Errorf("%w; buffer the updates instead: %w", cause, err)
 	}
-	s.reportDeferral(id, stepErr)
-	return record, sum.tally, nil
+	s.reportDeferral(id, cause)
+	return stepResult{record, sum.tally, resetsLearner}, nil
 }
 
 func (s *stepper) stepSeed(ctx context.Context, id uint64, sums engine.Sums) (*ledgerpb.Seed, error) {
@@ -81,19 +82,19 @@ func (s *stepper) stepSeed(ctx context.Context, id uint64, sums engine.Sums) (*l
 		return nil, err
 	}
 	// Both only save space and traffic. A blob that they cannot read stays as it is.
-	if archived, err := s.batch.ArchiveFormerModels(ctx, s.state, id, group); err == nil {
+	archived, err := s.batch.ArchiveFormerModels(ctx, s.state, id, group)
+	if err == nil {
 		group = archived
-	} else if !s.defersAnyFailure {
-		return nil, err
 	}
-	if err := s.batch.DeriveServedModel(ctx, s.state.Groups[id], group); err != nil && !s.defersAnyFailure {
+	err = errors.Join(err, s.batch.DeriveServedModel(ctx, s.state.Groups[id], group))
+	if err != nil && s.mode == epochpb.StepMode_STEP_MODE_STRICT {
 		return nil, err
 	}
 	return s.encodeSeed(ctx, seed, group)
 }
 
-func (s *stepper) bufferSeed(ctx context.Context, id uint64, sums engine.Sums) (*ledgerpb.Seed, error) {
-	seed, group, err := s.plan.BufferSeed(ctx, id, sums, s.isLearnerReset)
+func (s *stepper) bufferSeed(ctx context.Context, id uint64, sums engine.Sums, resetsLearner bool) (*ledgerpb.Seed, error) {
+	seed, group, err := s.plan.BufferSeed(ctx, id, sums, resetsLearner)
 	if err != nil {
 		return nil, err
 	}

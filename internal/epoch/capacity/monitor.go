@@ -163,16 +163,14 @@ func countFreeFragments(space segment.Space) float64 {
 	return float64(freeBytes) / space.MeanRecordBytes
 }
 
-// IsAnyBlobStoreFailing reports whether a voter has reported that it cannot store blobs.
-func (m *Monitor) IsAnyBlobStoreFailing() bool {
+// LacksBlobStores reports whether the voters that cannot store blobs leave no majority of those that answer.
+func (m *Monitor) LacksBlobStores() bool {
+	voters := m.Ledger.GetView().Control.Voters
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, report := range m.reports {
-		if !report.CanStoreBlobs {
-			return true
-		}
-	}
-	return false
+	answering := slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool { return m.reports[voter] == nil })
+	able := slices.DeleteFunc(slices.Clone(answering), func(voter uint64) bool { return !m.reports[voter].CanStoreBlobs })
+	return len(able) < len(answering) && len(able) <= len(voters)/2
 }
 
 // SelectWorkers returns the candidates that can sum the updates of an epoch.

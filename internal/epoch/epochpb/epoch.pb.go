@@ -22,6 +22,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// AdvanceSeedsRequest asks an owner to compute and replicate the next version of some seeds.
+// StepMode says which groups only buffer their updates. The leader chooses it from the failures of the earlier attempts.
+type StepMode int32
+
+const (
+	// A step that another owner or a later attempt may complete fails the attempt.
+	StepMode_STEP_MODE_STRICT StepMode = 0
+	// Each group whose step fails.
+	StepMode_STEP_MODE_DEFER_FAILED StepMode = 1
+	// Every group, which takes the least disk space.
+	StepMode_STEP_MODE_DEFER_ALL StepMode = 2
+)
+
+// Enum value maps for StepMode.
+var (
+	StepMode_name = map[int32]string{
+		0: "STEP_MODE_STRICT",
+		1: "STEP_MODE_DEFER_FAILED",
+		2: "STEP_MODE_DEFER_ALL",
+	}
+	StepMode_value = map[string]int32{
+		"STEP_MODE_STRICT":       0,
+		"STEP_MODE_DEFER_FAILED": 1,
+		"STEP_MODE_DEFER_ALL":    2,
+	}
+)
+
+func (x StepMode) Enum() *StepMode {
+	p := new(StepMode)
+	*p = x
+	return p
+}
+
+func (x StepMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StepMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_epoch_epochpb_epoch_proto_enumTypes[0].Descriptor()
+}
+
+func (StepMode) Type() protoreflect.EnumType {
+	return &file_internal_epoch_epochpb_epoch_proto_enumTypes[0]
+}
+
+func (x StepMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StepMode.Descriptor instead.
+func (StepMode) EnumDescriptor() ([]byte, []int) {
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{0}
+}
+
 // SliceRequest names the sealed updates that entered through one node.
 type SliceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -218,7 +272,6 @@ func (x *Sample) GetSignature() []byte {
 	return nil
 }
 
-// AdvanceSeedsRequest asks an owner to compute and replicate the next version of some seeds.
 type AdvanceSeedsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -227,8 +280,7 @@ type AdvanceSeedsRequest struct {
 	Workers map[uint64]uint64 `protobuf:"bytes,3,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The voters of the generation that Publish will name.
 	Voters []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	// Set once this step has failed persistently. A group whose step fails for any reason then only buffers its updates.
-	DefersAnyFailure bool `protobuf:"varint,5,opt,name=defers_any_failure,json=defersAnyFailure,proto3" json:"defers_any_failure,omitempty"`
+	Mode   StepMode `protobuf:"varint,7,opt,name=mode,proto3,enum=acfl.epoch.StepMode" json:"mode,omitempty"`
 	// The stamp of the blobs. It changes when the epoch is restarted, which turns the earlier ones into garbage.
 	Stamp         uint64 `protobuf:"varint,10,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	DiscardCount  uint64 `protobuf:"varint,20,opt,name=discard_count,json=discardCount,proto3" json:"discard_count,omitempty"`
@@ -294,11 +346,11 @@ func (x *AdvanceSeedsRequest) GetVoters() []uint64 {
 	return nil
 }
 
-func (x *AdvanceSeedsRequest) GetDefersAnyFailure() bool {
+func (x *AdvanceSeedsRequest) GetMode() StepMode {
 	if x != nil {
-		return x.DefersAnyFailure
+		return x.Mode
 	}
-	return false
+	return StepMode_STEP_MODE_STRICT
 }
 
 func (x *AdvanceSeedsRequest) GetStamp() uint64 {
@@ -664,19 +716,19 @@ const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\asamples\x18\x01 \x03(\v2\x12.acfl.epoch.SampleR\asamples\"I\n" +
 	"\x06Sample\x12!\n" +
 	"\fupdate_index\x18\x01 \x01(\rR\vupdateIndex\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xcc\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xce\x02\n" +
 	"\x13AdvanceSeedsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05seeds\x18\x02 \x03(\x04R\x05seeds\x12F\n" +
 	"\aworkers\x18\x03 \x03(\v2,.acfl.epoch.AdvanceSeedsRequest.WorkersEntryR\aworkers\x12\x16\n" +
-	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12,\n" +
-	"\x12defers_any_failure\x18\x05 \x01(\bR\x10defersAnyFailure\x12\x14\n" +
+	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12(\n" +
+	"\x04mode\x18\a \x01(\x0e2\x14.acfl.epoch.StepModeR\x04mode\x12\x14\n" +
 	"\x05stamp\x18\n" +
 	" \x01(\x04R\x05stamp\x12#\n" +
 	"\rdiscard_count\x18\x14 \x01(\x04R\fdiscardCount\x1a:\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\a\"\x97\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x97\x01\n" +
 	"\x11AdvanceSeedsReply\x12'\n" +
 	"\x05seeds\x18\x01 \x03(\v2\x11.acfl.ledger.SeedR\x05seeds\x12,\n" +
 	"\atallies\x18\x02 \x03(\v2\x12.acfl.ledger.TallyR\atallies\x12%\n" +
@@ -706,7 +758,11 @@ const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\fechoed_bytes\x18\x01 \x03(\v2,.acfl.epoch.ProbeLinksReply.EchoedBytesEntryR\vechoedBytes\x1a>\n" +
 	"\x10EchoedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B-Z+github.com/acfl/acfl/internal/epoch/epochpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*U\n" +
+	"\bStepMode\x12\x14\n" +
+	"\x10STEP_MODE_STRICT\x10\x00\x12\x1a\n" +
+	"\x16STEP_MODE_DEFER_FAILED\x10\x01\x12\x17\n" +
+	"\x13STEP_MODE_DEFER_ALL\x10\x02B-Z+github.com/acfl/acfl/internal/epoch/epochpbb\x06proto3"
 
 var (
 	file_internal_epoch_epochpb_epoch_proto_rawDescOnce sync.Once
@@ -720,41 +776,44 @@ func file_internal_epoch_epochpb_epoch_proto_rawDescGZIP() []byte {
 	return file_internal_epoch_epochpb_epoch_proto_rawDescData
 }
 
+var file_internal_epoch_epochpb_epoch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_epoch_epochpb_epoch_proto_goTypes = []any{
-	(*SliceRequest)(nil),          // 0: acfl.epoch.SliceRequest
-	(*SumSliceReply)(nil),         // 1: acfl.epoch.SumSliceReply
-	(*GetSamplesReply)(nil),       // 2: acfl.epoch.GetSamplesReply
-	(*Sample)(nil),                // 3: acfl.epoch.Sample
-	(*AdvanceSeedsRequest)(nil),   // 4: acfl.epoch.AdvanceSeedsRequest
-	(*AdvanceSeedsReply)(nil),     // 5: acfl.epoch.AdvanceSeedsReply
-	(*GetPartialSumsRequest)(nil), // 6: acfl.epoch.GetPartialSumsRequest
-	(*GetPartialSumsReply)(nil),   // 7: acfl.epoch.GetPartialSumsReply
-	(*PartialSum)(nil),            // 8: acfl.epoch.PartialSum
-	(*ProbeLinksRequest)(nil),     // 9: acfl.epoch.ProbeLinksRequest
-	(*ProbeLinksReply)(nil),       // 10: acfl.epoch.ProbeLinksReply
-	nil,                           // 11: acfl.epoch.AdvanceSeedsRequest.WorkersEntry
-	nil,                           // 12: acfl.epoch.PartialSum.VectorsEntry
-	nil,                           // 13: acfl.epoch.PartialSum.PayloadsEntry
-	nil,                           // 14: acfl.epoch.ProbeLinksReply.EchoedBytesEntry
-	(*ledgerpb.Seed)(nil),         // 15: acfl.ledger.Seed
-	(*ledgerpb.Tally)(nil),        // 16: acfl.ledger.Tally
+	(StepMode)(0),                 // 0: acfl.epoch.StepMode
+	(*SliceRequest)(nil),          // 1: acfl.epoch.SliceRequest
+	(*SumSliceReply)(nil),         // 2: acfl.epoch.SumSliceReply
+	(*GetSamplesReply)(nil),       // 3: acfl.epoch.GetSamplesReply
+	(*Sample)(nil),                // 4: acfl.epoch.Sample
+	(*AdvanceSeedsRequest)(nil),   // 5: acfl.epoch.AdvanceSeedsRequest
+	(*AdvanceSeedsReply)(nil),     // 6: acfl.epoch.AdvanceSeedsReply
+	(*GetPartialSumsRequest)(nil), // 7: acfl.epoch.GetPartialSumsRequest
+	(*GetPartialSumsReply)(nil),   // 8: acfl.epoch.GetPartialSumsReply
+	(*PartialSum)(nil),            // 9: acfl.epoch.PartialSum
+	(*ProbeLinksRequest)(nil),     // 10: acfl.epoch.ProbeLinksRequest
+	(*ProbeLinksReply)(nil),       // 11: acfl.epoch.ProbeLinksReply
+	nil,                           // 12: acfl.epoch.AdvanceSeedsRequest.WorkersEntry
+	nil,                           // 13: acfl.epoch.PartialSum.VectorsEntry
+	nil,                           // 14: acfl.epoch.PartialSum.PayloadsEntry
+	nil,                           // 15: acfl.epoch.ProbeLinksReply.EchoedBytesEntry
+	(*ledgerpb.Seed)(nil),         // 16: acfl.ledger.Seed
+	(*ledgerpb.Tally)(nil),        // 17: acfl.ledger.Tally
 }
 var file_internal_epoch_epochpb_epoch_proto_depIdxs = []int32{
-	3,  // 0: acfl.epoch.GetSamplesReply.samples:type_name -> acfl.epoch.Sample
-	11, // 1: acfl.epoch.AdvanceSeedsRequest.workers:type_name -> acfl.epoch.AdvanceSeedsRequest.WorkersEntry
-	15, // 2: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
-	16, // 3: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
-	8,  // 4: acfl.epoch.GetPartialSumsReply.sums:type_name -> acfl.epoch.PartialSum
-	16, // 5: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
-	12, // 6: acfl.epoch.PartialSum.vectors:type_name -> acfl.epoch.PartialSum.VectorsEntry
-	13, // 7: acfl.epoch.PartialSum.payloads:type_name -> acfl.epoch.PartialSum.PayloadsEntry
-	14, // 8: acfl.epoch.ProbeLinksReply.echoed_bytes:type_name -> acfl.epoch.ProbeLinksReply.EchoedBytesEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	4,  // 0: acfl.epoch.GetSamplesReply.samples:type_name -> acfl.epoch.Sample
+	12, // 1: acfl.epoch.AdvanceSeedsRequest.workers:type_name -> acfl.epoch.AdvanceSeedsRequest.WorkersEntry
+	0,  // 2: acfl.epoch.AdvanceSeedsRequest.mode:type_name -> acfl.epoch.StepMode
+	16, // 3: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
+	17, // 4: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
+	9,  // 5: acfl.epoch.GetPartialSumsReply.sums:type_name -> acfl.epoch.PartialSum
+	17, // 6: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
+	13, // 7: acfl.epoch.PartialSum.vectors:type_name -> acfl.epoch.PartialSum.VectorsEntry
+	14, // 8: acfl.epoch.PartialSum.payloads:type_name -> acfl.epoch.PartialSum.PayloadsEntry
+	15, // 9: acfl.epoch.ProbeLinksReply.echoed_bytes:type_name -> acfl.epoch.ProbeLinksReply.EchoedBytesEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_epoch_epochpb_epoch_proto_init() }
@@ -767,13 +826,14 @@ func file_internal_epoch_epochpb_epoch_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_epoch_epochpb_epoch_proto_rawDesc), len(file_internal_epoch_epochpb_epoch_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_epoch_epochpb_epoch_proto_goTypes,
 		DependencyIndexes: file_internal_epoch_epochpb_epoch_proto_depIdxs,
+		EnumInfos:         file_internal_epoch_epochpb_epoch_proto_enumTypes,
 		MessageInfos:      file_internal_epoch_epochpb_epoch_proto_msgTypes,
 	}.Build()
 	File_internal_epoch_epochpb_epoch_proto = out.File

@@ -51,3 +51,28 @@ func TestBoundCountsTheCoverageOfALargeSignature(t *testing.T) {
 		t.Errorf("the centroid and the coverage take %d bytes, and the bound is %d", byteCount, int(c.GetFootprint().BoundEpochBytes(len(c.Groups), 1)))
 	}
 }
+
+// Nodes plan their disks by the footprint, so a new vector must raise it.
+func TestAgedGroupStoresNoMoreThanItsFootprint(t *testing.T) {
+	const parameterCount, epochCount, epochSeconds = 1000, 800, 600
+	c, delta := newTestTask(t, make(Values, parameterCount), []float32{1}), make(Values, parameterCount)
+	footprint, maxBytes := c.GetFootprint(), int64(0)
+	for epoch := range epochCount {
+		delta[epoch] = 1
+		c.TaskTime += epochSeconds
+		c.runEpoch(c.newUpdates([]int{1, 10}[epoch%2], 1, c.GetBase(1), delta))
+		sizes := c.listStoredVectors()
+		for _, entry := range c.Groups[1].ListEntries() {
+			sizes[&entry.Model.(Values)[0]] = 4 * parameterCount
+		}
+		byteCount := int64(len(c.Groups[1].Checkpoints) * 4 * parameterCount)
+		for _, size := range sizes {
+			byteCount += int64(size)
+		}
+		maxBytes = max(maxBytes, byteCount)
+	}
+	bound := footprint.DownloadableBytes + footprint.OwnedBytes + footprint.FormerBytes
+	if maxBytes > bound || maxBytes < bound/4 {
+		t.Errorf("the group stored up to %d bytes, and its footprint is %d", maxBytes, bound)
+	}
+}

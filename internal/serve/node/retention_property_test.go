@@ -19,21 +19,32 @@ import (
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-// injectRandomFaults restarts or isolates nodes 2 and 3, and moves the leadership. It calls beforeFault for the node of each fault.
-func (c *testCluster) injectRandomFaults(random *rand.Rand, faultCount int, beforeFault func(nodeID uint64)) {
+// injectRandomFaults restarts or isolates nodes 2 and 3, fails the blob stores of both, and moves the leadership.
+// It calls beforeFault for the node of each fault.
+func (c *smallDiskCluster) injectRandomFaults(random *rand.Rand, faultCount int, beforeFault func(nodeID uint64)) {
 	for range faultCount {
 		nodeID, duration := 2+random.Uint64N(2), drawDuration(random, 5*time.Second)
 		beforeFault(nodeID)
 		time.Sleep(drawDuration(random, 2*time.Second))
-		switch random.IntN(3) {
+		switch random.IntN(4) {
 		case 0:
 			c.stopNode(nodeID)
 			time.Sleep(duration)
+			options := c.options[nodeID]
+			options.Registerer = nil
+			c.options[nodeID] = options
 			c.startNode(nodeID)
 		case 1:
 			c.network.Isolate(fmt.Sprint("host", nodeID))
 			time.Sleep(duration)
 			c.network.Heal()
+		case 2:
+			// The leader restarts the epoch, while node 1 has stored its blobs.
+			for _, isFailing := range []bool{true, false} {
+				c.areBlobsFailing[2].Store(isFailing)
+				c.areBlobsFailing[3].Store(isFailing)
+				time.Sleep(duration)
+			}
 		default:
 			// The offer fails while there is no leader.
 			if leader := c.nodes[c.nodes[1].ledger.Replica.GetHealth().LeaderID]; leader != nil {
@@ -75,7 +86,7 @@ func (c *testCluster) startLoad(afterFlush func()) (stop func()) {
 // Slow backups run while epochs replace their blobs, and faults end some of them.
 func TestBlobIsStoredExactlyWhileTheLedgerRetainsIt(t *testing.T) {
 	runRandomSchedules(t, func(t *testing.T, random *rand.Rand) {
-		runWithCluster(t, func(c *testCluster) {
+		runWithSmallDisks(t, func(c *smallDiskCluster) {
 			c.network.SetDelay(time.Millisecond, 10*time.Millisecond)
 			stable, isWritten := c.getCoordinator(1), map[blob.Digest]bool{}
 			stopLoad := c.startLoad(func() {
@@ -143,7 +154,7 @@ func TestBlobIsStoredExactlyWhileTheLedgerRetainsIt(t *testing.T) {
 func TestEachAdvanceIsAppliedAtMostOnceAndNoneStarves(t *testing.T) {
 	const faultCount = 5
 	runRandomSchedules(t, func(t *testing.T, random *rand.Rand) {
-		runWithCluster(t, func(c *testCluster) {
+		runWithSmallDisks(t, func(c *smallDiskCluster) {
 			c.network.SetDelay(time.Millisecond, 10*time.Millisecond)
 			stopLoad := c.startLoad(func() {})
 			var advances sync.WaitGroup
