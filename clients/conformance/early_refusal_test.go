@@ -15,6 +15,7 @@ import (
 
 func init() {
 	suites["constant_model"].scenarios["refused_tunnel"] = checkRefusedTunnel
+	suites["constant_model"].scenarios["proxy_variables"] = checkProxyVariables
 	suites["large_model"].scenarios["refusal_before_body"] = checkRefusalBeforeBody
 }
 
@@ -58,4 +59,24 @@ func checkRefusalBeforeBody(_ *testing.T, d *device) {
 	d.checkIn()
 	d.requireError(upload, "413")
 	d.requireReply(resume, "empty")
+}
+
+// checkProxyVariables has one case of each outcome of api/testdata/proxy.json, on real connections.
+func checkProxyVariables(t *testing.T, d *device) {
+	var connectCount atomic.Int64
+	forwardProxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		connectCount.Add(1)
+		w.WriteHeader(http.StatusForbidden)
+	}))
+	defer forwardProxy.Close()
+	// The unspecified address reaches the device's own server, whose certificate does not name it.
+	port := require.Value(url.Parse(d.URL)).Port()
+	d.endpoints, d.retryTimeout = []string{"https://0.0.0.0:" + port}, time.Millisecond
+	for exemptions, isDirect := range map[string]bool{"localhost, 0.0.0.0/8": true, "0.0.0.0:" + port: true, "0.0.0.0:1": false} {
+		d.killDriver()
+		connectCount.Store(0)
+		d.environment = []string{"https_proxy=" + forwardProxy.Listener.Addr().String(), "NO_PROXY=" + exemptions}
+		d.requireError("check_in", "")
+		require.True(t, (connectCount.Load() == 0) == isDirect, "NO_PROXY=%s: the proxy got %d requests", exemptions, connectCount.Load())
+	}
 }
