@@ -1,4 +1,4 @@
-# Three nodes. Pod acfl-N is node N. deploy/README.md shows how to create the two Secrets.
+# Four nodes. Pod acfl-N is node N. deploy/README.md shows how to create the two Secrets.
 apiVersion: v1
 kind: Service
 metadata:
@@ -36,7 +36,7 @@ metadata:
   name: acfl
 spec:
   # Changing replicas does not change the membership; use "acfl member".
-  replicas: 3
+  replicas: 4
   ordinals: {start: 1}
   serviceName: acfl-nodes
   # No node is ready until a majority runs.

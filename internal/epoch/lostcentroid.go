@@ -34,7 +34,7 @@ func (d *driver) estimateCentroids(ctx context.Context, state *catalog.State, se
 }
 
 // fetchSignatures returns the latest stored signature of each sampled client, by its live group.
-func (d *driver) fetchSignatures(ctx context.Context, state *catalog.State) map[uint64][][]float32 {
+func (d *driver) fetchSignatures(ctx context.Context, state *catalog.State) map[uint64][]review.Sample {
 	latestRecords := map[string]*samplepb.Record{}
 	for _, node := range d.listReachableVoters() {
 		records, err := d.fetchStoredSamples(ctx, node)
@@ -47,11 +47,12 @@ func (d *driver) fetchSignatures(ctx context.Context, state *catalog.State) map[
 			}
 		}
 	}
-	signatures := map[uint64][][]float32{}
+	signatures := map[uint64][]review.Sample{}
 	for _, record := range latestRecords {
 		if id := state.View.ResolveGroup(record.Group).GetId(); d.findSampledClient(state, record) != nil {
 			if signature, err := decodeSignature(record.Signature, state.Task.SignatureSize); err == nil {
-				signatures[id] = append(signatures[id], signature)
+				update := grouping.Update{Client: grouping.ClientKey(record.Client)}
+				signatures[id] = append(signatures[id], review.Sample{Update: update, Signature: signature})
 			}
 		}
 	}

@@ -48,10 +48,10 @@ func (p publisher) publishModel(ctx context.Context, group *Group, model Vector)
 }
 
 // computeCoverage returns the zero coverage in a private task, whose groups always offer their heads. It also does for a centroid
-// that is still random, and for one client's signature, since an erasure would not find the copy.
+// that is still random, and for a personal one, since an erasure would not find the copy.
 func (p publisher) computeCoverage(ctx context.Context, model Vector) (registry.Coverage, error) {
 	state := p.seed.GetState()
-	if p.state.Privacy != nil || state.CentroidMass == 0 || p.seed.HasDominantClient() {
+	if p.state.Privacy != nil || state.CentroidMass == 0 || p.seed.HasPersonalCentroid() {
 		return registry.Coverage{}, nil
 	}
 	var descent []float32

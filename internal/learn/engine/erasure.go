@@ -63,7 +63,7 @@ func (g *Group) eraseFromCheckpoints(clients []grouping.ClientKey, signatureSize
 		if err != nil {
 			return saved // A rollback reports the error.
 		}
-		isChanged, isCentroidErased := seed.EraseMainClients(clients)
+		isChanged, isCentroidErased := seed.EraseCentroidClients(clients)
 		if isChanged {
 			saved.State = seed.MarshalState()
 		}

@@ -13,7 +13,7 @@ import (
 func TestEntryDoesNotCopyTheSignatureOfOneClient(t *testing.T) {
 	for share, isExpected := range map[float64]bool{0.5: true, 1: false} {
 		c := newTestTask(t, Values{0}, []float32{10, 0})
-		c.Pool.GetSeed(1).GetState().CentroidClient = &grouping.MainClient{Client: 1, Share: share}
+		c.Pool.GetSeed(1).GetState().CentroidClients = []*grouping.ClientShare{{Client: 1, Share: share}}
 		c.runEpoch(c.newUpdates(20, 1, c.GetBase(1), Values{1}))
 		if head := c.Groups[1].Head; head.ID.IsInitial() || (head.Coverage.Region != nil) != isExpected {
 			t.Errorf("a centroid in which one client has the share %v has the entry %+v", share, head)

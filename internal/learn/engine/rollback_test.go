@@ -102,7 +102,7 @@ func TestDiscardedBaseIsRecognizedAfterSplitsAndMerges(t *testing.T) {
 
 func TestRollbackKeepsLiveCentroidIfSavedOneIsErased(t *testing.T) {
 	c, client := newTrainedGroups(t, []float32{10, 0}, []float32{0, 10}), grouping.ComputeClientKey("erased")
-	c.Pool.GetSeed(1).GetState().CentroidClient = &grouping.MainClient{Client: client.GetContributorID(), Share: 1}
+	c.Pool.GetSeed(1).GetState().CentroidClients = []*grouping.ClientShare{{Client: client.GetContributorID(), Share: 1}}
 	undoMerge := c.mergeGroups(2, 1)
 	editor := NewEditor(c.State)
 	editor.EraseClient(client)

@@ -64,6 +64,8 @@ type Estimate struct {
 	Mass, Noise float64
 	// SquaredRadius is the median squared distance from the centroid to those clients.
 	SquaredRadius float64
+	// Clients has the share of each client. It is nil for the copy of a centroid that was not personal.
+	Clients []*ClientShare
 }
 
 // Change describes what an applied intent does to the models. The engine carries it out.
@@ -192,7 +194,7 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 		next.Centroid = slices.Clone(successor.Centroid)
 		tensor.Scale(float32(1-share), next.GetCentroid())
 		tensor.Axpy(float32(share), group.GetCentroid(), next.GetCentroid())
-		to.CentroidClient = to.CentroidClient.mixWith(from.CentroidClient, share)
+		to.CentroidClients = p.config.mixClients(to.CentroidClients, from.CentroidClients, share)
 		to.CentroidNoise = share*share*from.CentroidNoise + (1-share)*(1-share)*to.CentroidNoise
 		to.CentroidMass = min(to.CentroidMass+from.CentroidMass, p.config.CentroidMemory)
 		to.ActiveAt = max(to.ActiveAt, from.ActiveAt)
@@ -281,7 +283,11 @@ func (p *Pool) setEstimate(seed *Seed, estimate *Estimate) error {
 	}
 	mass := clampStatistic(estimate.Mass, 1)
 	seed.setCentroid(estimate.Centroid)
-	seed.state.CentroidMass, seed.state.CentroidClient = min(mass, p.config.CentroidMemory), &MainClient{}
+	seed.state.CentroidMass, seed.state.CentroidClients = min(mass, p.config.CentroidMemory), nil
+	// A client can be erased between a review and its intent, so only a personal estimate names any.
+	if clients := p.config.mixClients(nil, estimate.Clients, 1); isPersonal(clients) {
+		seed.state.CentroidClients = clients
+	}
 	seed.state.CentroidNoise = clampStatistic(estimate.Noise, 0)
 	seed.state.SquaredRadius = &RunningMedian{
 		Value: clampStatistic(estimate.SquaredRadius, minDivisor), Count: min(mass, runningMemory),

@@ -6,8 +6,7 @@ func UnmarshalSeedWithoutCentroid(id uint64, data []byte, signatureSize int) (*S
 	if err != nil {
 		return nil, err
 	}
-	state := seed.state
-	state.CentroidMass, state.CentroidNoise, state.CentroidClient, state.SquaredRadius, state.Boundaries = 0, 0, nil, nil, nil
+	seed.state.resetCentroid()
 	return seed, nil
 }
 

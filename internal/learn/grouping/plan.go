@@ -143,7 +143,8 @@ func (p *Plan) planPull(seed *seedPlan) {
 	for _, index := range seed.won {
 		weight := computeWeight(&p.updates[index])
 		mass += weight
-		state.CentroidClient = state.CentroidClient.addValue(p.updates[index].Client.GetContributorID(), weight/mass)
+		client := &ClientShare{Client: p.updates[index].Client.GetContributorID(), Share: 1}
+		state.CentroidClients = p.config.mixClients(state.CentroidClients, []*ClientShare{client}, weight/mass)
 	}
 	seed.retention = state.CentroidMass / mass
 	noise := seed.retention * seed.retention * state.CentroidNoise

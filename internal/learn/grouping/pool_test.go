@@ -122,7 +122,10 @@ func TestMapPreservesPlanarDistances(t *testing.T) {
 	positions := newTestPool([]float32{0, 7, 0}, []float32{3, 7, 0}, []float32{0, 7, 4}).ComputeMapPositions()
 	for pair, expected := range map[[2]uint64]float64{{1, 2}: 3, {1, 3}: 4, {2, 3}: 5} {
 		from, to := positions[pair[0]], positions[pair[1]]
-		checkClose(t, "a distance on the map", math.Hypot(from[0]-to[0], from[1]-to[1]), expected)
+		// The grid has a step of 4 / gridStepCount.
+		if actual := math.Hypot(from[0]-to[0], from[1]-to[1]); math.Abs(actual-expected) > math.Sqrt2*4/gridStepCount {
+			t.Errorf("the groups %v have the distance %v on the map, expected %v", pair, actual, expected)
+		}
 	}
 }
 

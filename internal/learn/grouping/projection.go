@@ -3,6 +3,7 @@ package grouping
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/mat"
@@ -11,12 +12,20 @@ import (
 // The subspace iteration has projectionRank vectors. Its error falls with the ratio of the next eigenvalue to the second, in each iteration.
 const projectionRank, projectionIterationCount = 8, 8
 
-// ComputeMapPositions projects the groups' centroids on their two leading principal components.
+// gridStepCount bounds the values of a position on each side of the origin. Exact positions before and after an upload
+// would give one linear function of its signature for each group.
+const gridStepCount = 64
+
+// ComputeMapPositions projects the groups' centroids on their two leading principal components, and rounds the result.
+// It omits the groups with a personal centroid.
 // Its cost is linear in the group count, and only the first call pays it. The caller must not modify the result.
 func (p *Pool) ComputeMapPositions() map[uint64][2]float64 { return p.getMapPositions() }
 
 func (p *Pool) projectCentroids() map[uint64][2]float64 {
-	groups := p.ListGroups()
+	groups := slices.DeleteFunc(p.ListGroups(), (*Seed).HasPersonalCentroid)
+	if len(groups) == 0 {
+		return nil
+	}
 	rank, positions := min(projectionRank, len(groups)), make(map[uint64][2]float64, len(groups))
 	basis, mean := mat.NewDense(len(groups), rank, nil), make([]float64, len(groups[0].GetCentroid()))
 	for row, group := range groups {
@@ -37,12 +46,14 @@ func (p *Pool) projectCentroids() map[uint64][2]float64 {
 		factors.UTo(basis)
 	}
 	eigenvalues := factors.Values(nil)
+	extent := math.Sqrt(eigenvalues[0]) * mat.Norm(basis.ColView(0), math.Inf(1))
+	step := math.Exp2(math.Ceil(math.Log2(max(extent, minDivisor)))) / gridStepCount
 	for axis := range min(2, rank) {
 		// An eigenvector's sign is arbitrary; fixing the oldest group's keeps the map from flipping.
 		scale := math.Copysign(math.Sqrt(eigenvalues[axis]), basis.At(0, axis))
 		for row, group := range groups {
 			position := positions[group.ID]
-			position[axis] = scale * basis.At(row, axis)
+			position[axis] = step * math.Round(scale*basis.At(row, axis)/step)
 			positions[group.ID] = position
 		}
 	}

@@ -87,7 +87,7 @@ func (p *Pool) RevertSuccessor(successor, folded *Seed) *Pool {
 		return p.replaceSeeds(0, next)
 	}
 	next.setCentroid(successor.GetCentroid())
-	next.state.CentroidMass, next.state.CentroidNoise, next.state.CentroidClient = saved.CentroidMass, saved.CentroidNoise, saved.CentroidClient
+	next.state.CentroidMass, next.state.CentroidNoise, next.state.CentroidClients = saved.CentroidMass, saved.CentroidNoise, saved.CentroidClients
 	next.state.SquaredRadius, next.state.Composite = saved.SquaredRadius, saved.Composite
 	return p.replaceSeeds(0, next)
 }

@@ -87,7 +87,7 @@ func (s *Seed) clone() *Seed {
 }
 
 // StripClients returns a copy without the state that refers to single clients, which a checkpoint must not keep beyond their erasure.
-// Only the main clients remain, for EraseMainClients.
+// Only the centroid's clients remain, for EraseCentroidClients.
 func (s *Seed) StripClients() *Seed {
 	stripped := s.clone()
 	stripped.state.stripLocaleClients()

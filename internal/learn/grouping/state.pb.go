@@ -36,10 +36,10 @@ type SeedState struct {
 	CentroidNoise float64 `protobuf:"fixed64,6,opt,name=centroid_noise,json=centroidNoise,proto3" json:"centroid_noise,omitempty"`
 	// The running median of the squared distance from the centroid to the signatures that it wins.
 	SquaredRadius *RunningMedian `protobuf:"bytes,7,opt,name=squared_radius,json=squaredRadius,proto3" json:"squared_radius,omitempty"`
-	// Absent only while the centroid has no mass, or is as release 0.3.0 stored it.
-	CentroidClient *MainClient       `protobuf:"bytes,83,opt,name=centroid_client,json=centroidClient,proto3" json:"centroid_client,omitempty"`
-	Optimizer      *optimizer.State  `protobuf:"bytes,35,opt,name=optimizer,proto3" json:"optimizer,omitempty"`
-	Aggregator     *aggregator.State `protobuf:"bytes,36,opt,name=aggregator,proto3" json:"aggregator,omitempty"`
+	// The clients with the largest shares of the centroid, largest first. They are fewer than min_release_clients, or one.
+	CentroidClients []*ClientShare    `protobuf:"bytes,83,rep,name=centroid_clients,json=centroidClients,proto3" json:"centroid_clients,omitempty"`
+	Optimizer       *optimizer.State  `protobuf:"bytes,35,opt,name=optimizer,proto3" json:"optimizer,omitempty"`
+	Aggregator      *aggregator.State `protobuf:"bytes,36,opt,name=aggregator,proto3" json:"aggregator,omitempty"`
 	// The shares of recent updates whose deltas were strongly and weakly aligned with their signatures.
 	StrongAlignmentShare *RunningMean `protobuf:"bytes,31,opt,name=strong_alignment_share,json=strongAlignmentShare,proto3" json:"strong_alignment_share,omitempty"`
 	WeakAlignmentShare   *RunningMean `protobuf:"bytes,32,opt,name=weak_alignment_share,json=weakAlignmentShare,proto3" json:"weak_alignment_share,omitempty"`
@@ -163,9 +163,9 @@ func (x *SeedState) GetSquaredRadius() *RunningMedian {
 	return nil
 }
 
-func (x *SeedState) GetCentroidClient() *MainClient {
+func (x *SeedState) GetCentroidClients() []*ClientShare {
 	if x != nil {
-		return x.CentroidClient
+		return x.CentroidClients
 	}
 	return nil
 }
@@ -1048,8 +1048,8 @@ func (x *ClientValue) GetWeight() float64 {
 	return 0
 }
 
-// MainClient is the client that may hold most of a mean's weight, with a lower bound of its share.
-type MainClient struct {
+// ClientShare is a lower bound of the share of a mean's weight that one client has.
+type ClientShare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
 	Share         float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
@@ -1057,20 +1057,20 @@ type MainClient struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *MainClient) Reset() {
-	*x = MainClient{}
+func (x *ClientShare) Reset() {
+	*x = ClientShare{}
 	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MainClient) String() string {
+func (x *ClientShare) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MainClient) ProtoMessage() {}
+func (*ClientShare) ProtoMessage() {}
 
-func (x *MainClient) ProtoReflect() protoreflect.Message {
+func (x *ClientShare) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1082,19 +1082,19 @@ func (x *MainClient) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MainClient.ProtoReflect.Descriptor instead.
-func (*MainClient) Descriptor() ([]byte, []int) {
+// Deprecated: Use ClientShare.ProtoReflect.Descriptor instead.
+func (*ClientShare) Descriptor() ([]byte, []int) {
 	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *MainClient) GetClient() uint64 {
+func (x *ClientShare) GetClient() uint64 {
 	if x != nil {
 		return x.Client
 	}
 	return 0
 }
 
-func (x *MainClient) GetShare() float64 {
+func (x *ClientShare) GetShare() float64 {
 	if x != nil {
 		return x.Share
 	}
@@ -1158,7 +1158,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xb5\r\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xb8\r\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -1167,8 +1167,8 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"created_at\x18\x04 \x01(\x01R\tcreatedAt\x12#\n" +
 	"\rcentroid_mass\x18\x05 \x01(\x01R\fcentroidMass\x12%\n" +
 	"\x0ecentroid_noise\x18\x06 \x01(\x01R\rcentroidNoise\x12C\n" +
-	"\x0esquared_radius\x18\a \x01(\v2\x1c.acfl.grouping.RunningMedianR\rsquaredRadius\x12B\n" +
-	"\x0fcentroid_client\x18S \x01(\v2\x19.acfl.grouping.MainClientR\x0ecentroidClient\x123\n" +
+	"\x0esquared_radius\x18\a \x01(\v2\x1c.acfl.grouping.RunningMedianR\rsquaredRadius\x12E\n" +
+	"\x10centroid_clients\x18S \x03(\v2\x1a.acfl.grouping.ClientShareR\x0fcentroidClients\x123\n" +
 	"\toptimizer\x18# \x01(\v2\x15.acfl.optimizer.StateR\toptimizer\x126\n" +
 	"\n" +
 	"aggregator\x18$ \x01(\v2\x16.acfl.aggregator.StateR\n" +
@@ -1263,9 +1263,8 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\vClientValue\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\x01R\x06weight\":\n" +
-	"\n" +
-	"MainClient\x12\x16\n" +
+	"\x06weight\x18\x03 \x01(\x01R\x06weight\";\n" +
+	"\vClientShare\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\";\n" +
 	"\rRunningMedian\x12\x14\n" +
@@ -1297,14 +1296,14 @@ var file_internal_learn_grouping_state_proto_goTypes = []any{
 	(*Boundary)(nil),           // 8: acfl.grouping.Boundary
 	(*RunningMean)(nil),        // 9: acfl.grouping.RunningMean
 	(*ClientValue)(nil),        // 10: acfl.grouping.ClientValue
-	(*MainClient)(nil),         // 11: acfl.grouping.MainClient
+	(*ClientShare)(nil),        // 11: acfl.grouping.ClientShare
 	(*RunningMedian)(nil),      // 12: acfl.grouping.RunningMedian
 	(*optimizer.State)(nil),    // 13: acfl.optimizer.State
 	(*aggregator.State)(nil),   // 14: acfl.aggregator.State
 }
 var file_internal_learn_grouping_state_proto_depIdxs = []int32{
 	12, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
-	11, // 1: acfl.grouping.SeedState.centroid_client:type_name -> acfl.grouping.MainClient
+	11, // 1: acfl.grouping.SeedState.centroid_clients:type_name -> acfl.grouping.ClientShare
 	13, // 2: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
 	14, // 3: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
 	9,  // 4: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean

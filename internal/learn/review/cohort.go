@@ -98,9 +98,12 @@ func newCohort(members []*member) *cohort {
 }
 
 // estimateCentroid returns the mean of signatures weighted by inverse squared distance, and each
-// signature's squared distance from it, with a floor.
+// signature's squared distance from it, with a floor. The caller sets the keys of the estimate's Clients.
 func estimateCentroid(signatures matrix) (*grouping.Estimate, []float64) {
 	estimate := &grouping.Estimate{Centroid: make([]float32, len(signatures[0])), Mass: float64(len(signatures))}
+	for range signatures {
+		estimate.Clients = append(estimate.Clients, &grouping.ClientShare{})
+	}
 	squaredRadii := computeInitialSquaredRadii(signatures)
 	for range 3 {
 		totalWeight := 0.0
@@ -109,7 +112,8 @@ func estimateCentroid(signatures matrix) (*grouping.Estimate, []float64) {
 		}
 		clear(estimate.Centroid)
 		for index, signature := range signatures {
-			tensor.Axpy(float32(1/squaredRadii[index]/totalWeight), signature, estimate.Centroid)
+			estimate.Clients[index].Share = 1 / squaredRadii[index] / totalWeight
+			tensor.Axpy(float32(estimate.Clients[index].Share), signature, estimate.Centroid)
 		}
 		for index, signature := range signatures {
 			squaredRadii[index] = min(float64(tensor.SquaredDistance(signature, estimate.Centroid)), math.MaxFloat32)
@@ -133,7 +137,7 @@ func computeInitialSquaredRadii(signatures matrix) []float64 {
 	}
 	limit := grouping.OutlierSquaredRatio * applyRadiusFloor(squaredRadii)
 	if len(signatures) == 2 {
-		// The median radius is the center's own, so the estimate would be one client's signature, which no erasure finds.
+		// The median radius is the center's own, so the estimate would be one client's signature.
 		limit = max(limit, grouping.OutlierSquaredRatio*float64(tensor.Dot(center, center)))
 	}
 	for index, squaredRadius := range squaredRadii {
@@ -145,6 +149,9 @@ func computeInitialSquaredRadii(signatures matrix) []float64 {
 // estimateMembers returns the centroid of members, which is not empty.
 func estimateMembers(members []*member) *grouping.Estimate {
 	estimate, _ := estimateCentroid(decodeSignatures(members))
+	for index, member := range members {
+		estimate.Clients[index].Client = member.client.GetContributorID()
+	}
 	return estimate
 }
 

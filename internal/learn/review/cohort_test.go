@@ -4,8 +4,8 @@ import (
 	"math"
 	"testing"
 
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestEstimateOfTwoSignaturesIsTheirMeanUnlessOneIsAnOutlier(t *testing.T) {
@@ -22,8 +22,17 @@ func TestEstimateOfTwoSignaturesIsTheirMeanUnlessOneIsAnOutlier(t *testing.T) {
 	}
 }
 
-func TestLostCentroidIsNotDominatedByOneOfThreeSignatures(t *testing.T) {
-	estimate := EstimateLostCentroid([][]float32{{6, 0}, {10, 0}, {22, 0}})
-	require.True(t, estimate != nil, "three signatures have no estimate")
-	require.True(xfail.Mark(t), math.Abs(float64(estimate.Centroid[0]-10)) >= 0.4, "the centroid is %v, which is nearly the second signature", estimate.Centroid)
+func TestErasureFindsEachClientOfEstimatedCentroid(t *testing.T) {
+	var samples []Sample
+	for client, value := range []float32{6, 10, 22} {
+		samples = append(samples, Sample{grouping.Update{Client: grouping.ClientKey{byte(client)}}, []float32{value, 0}})
+	}
+	config := grouping.DefaultConfig()
+	seed := grouping.NewInitialSeeds(config, 2, 1)[0]
+	require.NoError(t, grouping.NewPool(config, nil).ReplaceLostCentroid(seed, EstimateLostCentroid(samples)))
+	for client := range byte(len(samples) + 1) {
+		centroid := grouping.NewPool(config, []*grouping.Seed{seed}).EraseClient(grouping.ClientKey{client}).GetSeed(1).Centroid
+		isKept := centroid[0] == seed.Centroid[0]
+		require.True(t, isKept == (int(client) == len(samples)), "the erasure of client %d leaves the centroid %v", client, centroid)
+	}
 }
