@@ -26,6 +26,7 @@ a dominant client that was erased three times kept its full weight and blocked t
 - A discard waits for every voter, or for its removal. A cut link can require another endpoint.
 - The loss of row sums alone used to keep the buffer's updates. It can no longer occur, except in data that is lost before the migration.
 - A private group whose closed window awaits its release writes both windows in each epoch with an update, so its disk reserve has 4 model sizes instead of 3.
+- An entry whose coverage alone is lost is withdrawn, although its parameters survive as the candidate. In one test the error of the offer rose from 0.37 to 0.97 until the next release.
 - A checkpoint with a lost centroid is dropped, where it used to get a random one.
 
 ## What failed
