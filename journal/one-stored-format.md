@@ -43,3 +43,14 @@ lags at index 0, which all code must already survive. Only the abort of abandone
 
 - The released ledger was instrumented to record the state before and after each command of its own tests. The copy wrote the same bytes for all
   1,474 distinct transitions, in 111 classes of command, format and outcome. 302 of them are kept as a test.
+- A power loss of all nodes before each of the 116 syncs of two fixtures' migrations lost nothing.
+- Processes of 0.3.1 were killed under load on 3 cores, and this release was started on their directories:
+
+| Cluster | From the start to readiness | Conversion | Result |
+|---|---|---|---|
+| 12 nodes, 50,000 parameters, 62 to 75 groups, 100 updates a second; 3 runs | 2.9, 3.3 and 2.7 s | 0.26 to 0.35 s | `acfl bench` verified |
+| 6 nodes with 2 tasks, killed at different times; one returned 8 s later | 6.2 s | 0.09 s | `acfl verify` found no violation |
+| 4 nodes, a private task | 1.3 s | 0.07 s | The same |
+| 3 nodes, 400,000 parameters, 111 groups, whose reserve refused every upload | 4.8 s | 2.0 s | Uploads were accepted again within 12 s |
+
+Not measured: millions of clients, whose records the leader scans once for an erasure.

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -213,4 +215,25 @@ func TestMigrationKeepsBufferWhoseRowSumsAreLost(t *testing.T) {
 			require.True(c, c.readWorkingModel(group)[20] > 0, "without %q, the buffered update is missing", name)
 		})
 	}
+}
+
+func TestMigratedCheckpointsSurviveRollbackErasureAndRestore(t *testing.T) {
+	runWithEachFixture(t, func(t *testing.T, directory string, manifest fixtureManifest) {
+		c := newFixtureCluster(t, filepath.Base(directory))
+		c.startNodes()
+		c.task = require.Value(c.getCoordinator(1).GetTask(c.ctx))
+		require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, "client0"))
+		merge := manifest.Content.Events[slices.IndexFunc(manifest.Content.Events, func(event api.Event) bool { return event.Type == api.EventMerge })]
+		checkpoints := c.findLiveGroup(merge.Successor).Checkpoints
+		version := checkpoints[slices.IndexFunc(checkpoints, func(checkpoint api.Checkpoint) bool { return checkpoint.MergedGroup == merge.Group })].Version
+		c.applyOperation(api.Operation{Type: api.EventRollback, Group: merge.Successor, Version: version})
+
+		restored := c.selectTask("copy")
+		require.Value(c.nodes[1].RestoreTask(c.ctx, restored.taskName, bytes.NewReader(c.writeBackupBytes())))
+		restored.task = require.Value(restored.getCoordinator(1).GetTask(c.ctx))
+		// The merged group had the clients of community 0, and had released the even updates below 10.
+		group := restored.contributeUpdate(1, 0, 21).Group
+		model := restored.readServedModel(group)
+		require.True(c, group != merge.Successor && model[2] > 0 && model[1] == 0, "community 0 has group %d with the model %v", group, model)
+	})
 }
