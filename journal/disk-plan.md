@@ -25,7 +25,9 @@ I ran 0.3.1 into the first stall, and upgraded it under the same load of 200 upd
 |---|---|
 | Stop the splits | Not run: the reserve would stay above the free space |
 | Also reserve only for the groups that the unpublished updates can touch | 98 groups accepted 16 updates a second at first, and 2 after 165 s, as their histories grew |
-| Also retire the least supported groups while space is short | 82 groups became 33 in 90 s, and the rate was 200 a second after 60 s |
+| Also retire the least supported groups while space is short | 82 groups became 33 in 90 s, and 28 as they aged. From 60 s on the rate was 200 a second |
+
+After the upgrade, the task of 8 million parameters accepted updates within 15 s, and had 64 of its 96 groups after two minutes.
 
 I expected the second to suffice. It cannot: 98 aged groups need more than the whole disk.
 

@@ -53,10 +53,8 @@ func (m *Monitor) GetGroupLimits(ctx context.Context, state *catalog.State) (max
 // measureExclusiveBytes returns Report.ExclusiveDiskBytes.
 func (m *Monitor) measureExclusiveBytes() int64 {
 	state, space, ledgerBytes := m.Catalog.GetLoaded(), m.Payloads.GetSpace(), m.Reserve.disk.sumLedgerBytes()
-	if state == nil || space.TotalBytes == 0 {
-		return 0
-	}
-	if space.AvailableBytes+space.FileBytes-ledgerBytes >= plannedEpochCount*state.GetFootprint().BoundEpochBytes(len(state.Groups), math.MaxInt) {
+	if state == nil || space.TotalBytes == 0 ||
+		space.AvailableBytes+space.FileBytes-ledgerBytes >= plannedEpochCount*state.GetFootprint().BoundEpochBytes(len(state.Groups), math.MaxInt) {
 		return 0
 	}
 	return max(1, space.TotalBytes-ledgerBytes)

@@ -29,7 +29,7 @@ const (
 // It cannot store a payload then, so the others leave nothing free for it.
 type Disk struct {
 	mutex sync.RWMutex
-	// reserves has the oldest task first.
+	// reserves has the oldest task first. Its elements are never overwritten.
 	reserves  []*Reserve
 	poolBytes atomic.Int64
 	// logBytes is the part of baseReserveBytes that the ledger already takes.
@@ -45,10 +45,15 @@ func (d *Disk) AddTask() *Reserve {
 	return reserve
 }
 
-func (d *Disk) sumTasks(getValue func(*Reserve) int64) (sum int64) {
+// listTasks returns the oldest task first. The caller must not modify the result.
+func (d *Disk) listTasks() []*Reserve {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	for _, reserve := range d.reserves {
+	return d.reserves
+}
+
+func (d *Disk) sumTasks(getValue func(*Reserve) int64) (sum int64) {
+	for _, reserve := range d.listTasks() {
 		sum += getValue(reserve)
 	}
 	return sum
@@ -93,7 +98,7 @@ func (r *Reserve) getBlobBytes() int64 {
 func (r *Reserve) Release() {
 	r.disk.mutex.Lock()
 	defer r.disk.mutex.Unlock()
-	r.disk.reserves = slices.DeleteFunc(r.disk.reserves, func(other *Reserve) bool { return other == r })
+	r.disk.reserves = slices.DeleteFunc(slices.Clone(r.disk.reserves), func(other *Reserve) bool { return other == r })
 }
 
 // GetLedgerBytes returns what blobs leave free. A task that is suspended, or being created or restored,
@@ -129,14 +134,7 @@ func (r *Reserve) isActive() bool { return r.demand.Load() != nil && !r.isSuspen
 
 // sumUnusedShares covers the other active tasks. It counts a share for r even before its Monitor has seen a model.
 func (r *Reserve) sumUnusedShares() (byteCount int64) {
-	r.disk.mutex.RLock()
-	defer r.disk.mutex.RUnlock()
-	var others []*Reserve
-	for _, task := range r.disk.reserves {
-		if task != r && task.isActive() {
-			others = append(others, task)
-		}
-	}
+	others := slices.DeleteFunc(slices.Clone(r.disk.listTasks()), func(task *Reserve) bool { return task == r || !task.isActive() })
 	for _, task := range others {
 		byteCount += max(0, r.disk.poolBytes.Load()/int64(1+len(others))-task.payloadBytes.Load())
 	}
@@ -167,9 +165,7 @@ func (r *Reserve) update(view *ledger.View, state *catalog.State, payloads segme
 
 // sumActiveBlobBytes covers the tasks that are older than end, or all of them if end is nil.
 func (d *Disk) sumActiveBlobBytes(end *Reserve) (byteCount int64) {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	for _, task := range d.reserves {
+	for _, task := range d.listTasks() {
 		if task == end {
 			break
 		}
@@ -182,10 +178,7 @@ func (d *Disk) sumActiveBlobBytes(end *Reserve) (byteCount int64) {
 
 // countUnclaimedBytes returns the part of availableBytes that neither the ledger needs, nor the other tasks as their groups age.
 func (r *Reserve) countUnclaimedBytes(availableBytes int64) int64 {
-	r.disk.mutex.RLock()
-	tasks := slices.Clone(r.disk.reserves)
-	r.disk.mutex.RUnlock()
-	for _, task := range tasks {
+	for _, task := range r.disk.listTasks() {
 		if monitor := task.monitor.Load(); task != r && monitor != nil {
 			availableBytes -= max(0, monitor.countPlannedBytes()-monitor.countFileBytes())
 		}

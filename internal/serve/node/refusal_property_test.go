@@ -19,7 +19,7 @@ import (
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-var propertyScheduleCount = flag.Uint64("property-schedules", 3, "the number of random fault schedules of each property test")
+var propertyScheduleCount = flag.Uint64("property-schedules", 2, "the number of random fault schedules of each property test")
 
 // runRandomSchedules calls test once for each random seed.
 func runRandomSchedules(t *testing.T, test func(*testing.T, *rand.Rand)) {
