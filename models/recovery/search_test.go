@@ -19,34 +19,44 @@ func findViolation(s *state) violation {
 	return s.violation
 }
 
-// searchStates explores v breadth-first until it finds a violation for which
-// isReported holds, and returns it with a shortest trace.
-func searchStates(v variant, limits bounds, isReported func(violation) bool) (found violation, trace string, stateCount int) {
+// searchBreadthFirst returns a shortest trace to a state that isViolation accepts, or "".
+func searchBreadthFirst[State comparable](initial State, isViolation func(State) bool, expand func(State, func(string, State))) (trace string, stateCount int) {
 	type visit struct {
-		state       state
+		state       State
 		parentIndex int32
 		step        string
 	}
-	visits := []visit{{state: newInitialState()}}
-	seen := map[state]struct{}{visits[0].state: {}}
+	visits, seen := []visit{{state: initial}}, map[State]struct{}{initial: {}}
 	for index := 0; index < len(visits); index++ {
-		if found = findViolation(&visits[index].state); found != noViolation && isReported(found) {
+		if isViolation(visits[index].state) {
 			var steps []string
 			for ; index > 0; index = int(visits[index].parentIndex) {
 				steps = append(steps, visits[index].step)
 			}
 			slices.Reverse(steps)
-			return found, strings.Join(steps, "; "), len(visits)
+			return strings.Join(steps, "; "), len(visits)
 		}
-		model{v, limits, func(step string, next state) {
-			next = normalizeState(next, limits)
+		expand(visits[index].state, func(step string, next State) {
 			if _, isSeen := seen[next]; !isSeen {
 				seen[next] = struct{}{}
 				visits = append(visits, visit{next, int32(index), step})
 			}
-		}}.expandState(visits[index].state)
+		})
 	}
-	return noViolation, "", len(visits)
+	return "", len(visits)
+}
+
+// searchStates explores v until it finds a violation for which isReported holds, and returns it with a shortest trace.
+func searchStates(v variant, limits bounds, isReported func(violation) bool) (found violation, trace string, stateCount int) {
+	trace, stateCount = searchBreadthFirst(newInitialState(), func(s state) bool {
+		if candidate := findViolation(&s); candidate != noViolation && isReported(candidate) {
+			found = candidate
+		}
+		return found != noViolation
+	}, func(s state, emit func(string, state)) {
+		model{v, limits, func(step string, next state) { emit(step, normalizeState(next, limits)) }}.expandState(s)
+	})
+	return found, trace, stateCount
 }
 
 func TestProtocolIsSafe(t *testing.T) {
@@ -73,7 +83,7 @@ func TestEverySafeguardIsNeeded(t *testing.T) {
 		"match check":       {variant{skipsMatchCheck: true}, longLog, staleMatch},
 		"abstention":        {variant{skipsAbstention: true}, longLog, twoLeadersInTerm},
 		"floor":             {variant{skipsFloor: true}, longLog, committedEntryLost},
-		"second round":      {variant{skipsSecondRound: true}, longLog, committedEntryLost},
+		"attached fences":   {variant{skipsAttachedFences: true}, longLog, committedEntryLost},
 		"all peers":         {variant{trustsMajority: true}, longLog, committedEntryLost},
 	} {
 		t.Run(name, func(t *testing.T) {

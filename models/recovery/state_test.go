@@ -10,7 +10,7 @@
 // be lost and one reply of the subject may be delayed indefinitely. A discarded
 // disk never returns, so its successor is an ordinary Raft membership change,
 // which is not modelled. The other nodes restart without polling, which only
-// adds behaviours.
+// adds behaviours. quorum_test.go has a second model, for more voters.
 package recovery
 
 import "cmp"
@@ -41,8 +41,8 @@ type variant struct {
 	skipsMatchCheck       bool
 	skipsAbstention       bool
 	skipsFloor            bool
-	skipsSecondRound      bool
-	// trustsMajority admits a disk on one peer's answer, as after the grace period.
+	skipsAttachedFences   bool
+	// trustsMajority admits a disk on one peer's answer, so that the subject counts its own disk.
 	trustsMajority bool
 }
 
@@ -75,8 +75,7 @@ const (
 	follower role = iota
 	candidate
 	leader
-	fencing    // first round of polls
-	collecting // second round
+	polling
 	discarded
 )
 
@@ -93,12 +92,23 @@ type node struct {
 	match         [nodeCount]uint8
 	// fence is the subject's latest incarnation that this node has stored.
 	fence incarnation
+	// reportedNumber is the latest incarnation number that a reply has named. commitIndex is a leader's.
+	reportedNumber, commitIndex uint8
 }
 
 func (n *node) isRunningRaft() bool { return n.role <= leader }
 
 func (n *node) becomeFollower() {
-	n.role, n.unsyncedCount, n.match = follower, 0, [nodeCount]uint8{}
+	n.role, n.unsyncedCount, n.match, n.commitIndex = follower, 0, [nodeCount]uint8{}, 0
+}
+
+func (n *node) noteIncarnation(number uint8) {
+	if number <= max(n.fence.number, n.reportedNumber) {
+		return
+	}
+	if n.reportedNumber = number; n.role == candidate || n.match[subject] > n.commitIndex {
+		n.becomeFollower()
+	}
 }
 
 func (n *node) observeTerm(term uint8) {
@@ -112,8 +122,9 @@ type incarnation struct{ number, nonce uint8 }
 
 // reply is a granted vote if index is 0, and else an acknowledgment.
 type reply struct {
-	isPresent                bool
-	from, to, term, index    uint8
+	isPresent             bool
+	from, to, term, index uint8
+	// subjectIncarnationNumber is the subject's own, or a peer's fence.
 	subjectIncarnationNumber uint8
 }
 
@@ -172,6 +183,11 @@ func normalizeState(s state, limits bounds) state {
 	}
 	if s.nodes[subject].role == discarded {
 		s.answeredMask, s.highestTerm, s.bestRank, s.floorRank = 0, 0, 0, 0
+	}
+	for index := range s.nodes {
+		if n := &s.nodes[index]; n.reportedNumber <= n.fence.number {
+			n.reportedNumber = 0
+		}
 	}
 	first, second := s.nodes[1], s.nodes[2]
 	order := cmp.Or(cmp.Compare(first.term, second.term), cmp.Compare(first.role, second.role),

@@ -15,7 +15,6 @@ func (m model) expandState(s state) {
 		m.stepLeaderLog(s, id)
 		m.stepPoll(s, id)
 		for peer := range uint8(nodeCount) {
-			m.stepCopySuffix(s, id, peer)
 			if peer != id && s.nodes[peer].isRunningRaft() && s.nodes[peer].term <= s.nodes[id].term {
 				m.stepVote(s, id, peer)
 				m.stepReplicate(s, id, peer)
@@ -33,11 +32,11 @@ func (m model) stepCrash(s state, id uint8) {
 	}
 	n.log = n.log.getPrefix(n.log.getLength() - n.unsyncedCount)
 	n.becomeFollower()
-	if id != subject {
+	if n.reportedNumber = 0; id != subject {
 		m.emit("crash a peer", s)
 		return
 	}
-	n.role = fencing
+	n.role = polling
 	s.incarnation = incarnation{s.incarnation.number + 1, s.incarnation.nonce + 1}
 	s.answeredMask, s.highestTerm, s.bestRank, s.floorRank = 0, 0, 0, 0
 	m.emit("restart the subject", s)
@@ -52,18 +51,6 @@ func (m model) stepCopyDisk(s state) {
 	if n := s.nodes[subject]; !s.hasImage && !s.isRolledBack && s.incarnation.nonce < m.restartCount && n.unsyncedCount == 0 {
 		s.image, s.imageIncarnationNumber, s.hasImage = n.disk, s.incarnation.number, true
 		m.emit("copy the subject's disk", s)
-	}
-}
-
-// stepCopySuffix extends a follower's log to a prefix of a peer's. The implementation does that only without a leader, and up to the subject's floor.
-func (m model) stepCopySuffix(s state, id, peerID uint8) {
-	self, peer := s.nodes[id], s.nodes[peerID]
-	if self.role != follower || self.log.getRank() >= s.floorRank || peer.log.getPrefix(self.log.getLength()) != self.log {
-		return
-	}
-	for length := self.log.getLength() + 1; length <= peer.log.getLength()-peer.unsyncedCount && peer.log[length-1] <= self.term; length++ {
-		s.nodes[id].log = peer.log.getPrefix(length)
-		m.emit("copy a suffix", s)
 	}
 }
 
@@ -130,6 +117,9 @@ func (m model) stepLeaderLog(s state, id uint8) {
 
 func (m model) sendReply(s state, step string, r reply) {
 	r.isPresent, r.subjectIncarnationNumber = true, s.incarnation.number
+	if r.from != subject {
+		r.subjectIncarnationNumber = s.nodes[r.from].fence.number
+	}
 	m.emit(step+", reply lost", s)
 	if r.from == subject && !s.delayed.isPresent && s.incarnation.nonce < m.restartCount {
 		delayed := s
@@ -150,7 +140,10 @@ func (m model) stepDeliverDelayed(s state) {
 
 func (m model) receiveReply(s *state, r reply) {
 	n := &s.nodes[r.to]
-	isFenced := r.from == subject && !m.skipsFence && r.subjectIncarnationNumber < n.fence.number
+	if r.to != subject && (r.from == subject || !m.skipsAttachedFences) {
+		n.noteIncarnation(r.subjectIncarnationNumber)
+	}
+	isFenced := r.from == subject && !m.skipsFence && r.subjectIncarnationNumber < max(n.fence.number, n.reportedNumber)
 	switch {
 	case isFenced || r.term != n.term:
 	case r.index == 0 && n.role == candidate:
@@ -179,6 +172,7 @@ func advanceCommit(s *state, id uint8) {
 		if replicaCount < quorumSize || n.log[length-1] != n.term {
 			continue
 		}
+		s.nodes[id].commitIndex = length
 		for index := range length {
 			if s.committed[index] == 0 {
 				s.committed[index], s.commitTerms[index] = n.log[index], n.term
@@ -193,11 +187,12 @@ func advanceCommit(s *state, id uint8) {
 func (m model) stepPoll(s state, peerID uint8) {
 	self, peer := &s.nodes[subject], &s.nodes[peerID]
 	isBehindFloor := self.isRunningRaft() && self.log.getRank() < s.floorRank
-	if peerID == subject || s.answeredMask&(1<<peerID) != 0 || (self.role != fencing && self.role != collecting && !isBehindFloor) {
+	if peerID == subject || s.answeredMask&(1<<peerID) != 0 || (self.role != polling && !isBehindFloor) {
 		return
 	}
 	peer.unsyncedCount = 0
 	if s.incarnation.number > peer.fence.number {
+		peer.noteIncarnation(s.incarnation.number)
 		peer.fence = s.incarnation
 	}
 	if m.isContradicted(&s, peer) {
@@ -209,9 +204,7 @@ func (m model) stepPoll(s state, peerID uint8) {
 		return
 	}
 	s.answeredMask |= 1 << peerID
-	if self.role != fencing || m.skipsSecondRound {
-		s.highestTerm, s.bestRank = max(s.highestTerm, peer.term), max(s.bestRank, peer.log.getRank())
-	}
+	s.highestTerm, s.bestRank = max(s.highestTerm, peer.term), max(s.bestRank, peer.log.getRank())
 	if s.answeredMask == allPeersMask || m.trustsMajority {
 		m.finishRound(&s)
 	}
@@ -229,8 +222,6 @@ func (m model) isContradicted(s *state, peer *node) bool {
 
 func (m model) finishRound(s *state) {
 	switch self := &s.nodes[subject]; {
-	case self.role == fencing && !m.skipsSecondRound:
-		self.role = collecting
 	case self.isRunningRaft():
 		s.floorRank = min(s.floorRank, s.bestRank)
 	default:

@@ -1,11 +1,16 @@
 package consensus
 
 import (
+	"context"
 	"flag"
 	"fmt"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 )
+
+const extraNodeID = 9
 
 var faultSeedCount = flag.Uint64("fault-seeds", 6, "number of seeds for TestRandomFaults")
 
@@ -14,7 +19,7 @@ var faultSeedCount = flag.Uint64("fault-seeds", 6, "number of seeds for TestRand
 func TestRandomFaults(t *testing.T) {
 	for seed := range *faultSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			runClusterTest(t, 3+int(seed%3), seed, useSmallLog, func(t *testing.T, c *testCluster) {
+			runClusterTest(t, 3+int(seed%4), seed, useSmallLog, func(t *testing.T, c *testCluster) {
 				stopLoad := c.startLoad(3, 30*time.Millisecond)
 				for range 4 {
 					c.runFaultRound()
@@ -29,10 +34,14 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
-// runFaultRound injects faults that keep disks intact, loses the data of at
-// most one node among them, and then waits until every node is a voter again.
+// runFaultRound injects faults that keep disks intact, copies of the cluster and the addition or removal of a node.
+// It loses the data of at most one node among them, and then waits until every node is a voter again.
 func (c *testCluster) runFaultRound() {
-	pickNode := func() uint64 { return 1 + c.random.Uint64N(uint64(len(c.nodes))) }
+	founderCount := uint64(len(c.nodes))
+	if c.nodes[extraNodeID] != nil {
+		founderCount--
+	}
+	pickNode := func() uint64 { return 1 + c.random.Uint64N(founderCount) }
 	targetID := pickNode()
 	image := c.copyDisk(targetID)
 	raftIDs := map[uint64]uint64{}
@@ -40,30 +49,65 @@ func (c *testCluster) runFaultRound() {
 		raftIDs[nodeID] = node.getRaftID()
 	}
 	const stepCount = 8
-	dataLossStep := c.random.IntN(stepCount + 2)
+	dataLossStep, copyStep, changeStep := c.random.IntN(stepCount+2), c.random.IntN(stepCount+2), c.random.IntN(stepCount+2)
+	finishChange := func() {}
 	for step := range stepCount {
+		if step == copyStep {
+			defer c.startCopies(c.listRunning()[c.random.IntN(len(c.nodes)):]...)()
+		}
+		if step == changeStep {
+			finishChange = c.beginMembershipChange(pickNode())
+		}
 		switch nodeID := pickNode(); {
 		case step == dataLossStep && c.random.IntN(2) == 0:
 			c.wipeNodes(targetID)
 		case step == dataLossStep:
-			// A rollback is tolerated if every peer answers within the grace period.
-			c.healFaults()
 			c.rollBackNode(targetID, image)
-			c.waitUntil("the node has checked its disk", func() bool { return c.nodes[targetID].GetStatus().State != StateStarting })
 		default:
 			c.injectFault(nodeID, pickNode())
 		}
 		time.Sleep(time.Duration(c.random.Int64N(int64(time.Second))))
 	}
 	c.healFaults()
+	finishChange()
 	for nodeID := range c.nodes {
 		c.waitUntil("the node acknowledges as a voter", func() bool {
 			return c.tryWrite(c.nodes[nodeID].Replica, time.Second) == nil && c.nodes[nodeID].GetStatus().State == StateServing
 		})
 	}
 	for nodeID, raftID := range raftIDs {
-		if c.nodes[nodeID].getRaftID() != raftID && (nodeID != targetID || dataLossStep >= stepCount) {
+		if nodeID != extraNodeID && c.nodes[nodeID].getRaftID() != raftID && (nodeID != targetID || dataLossStep >= stepCount) {
 			c.t.Fatalf("node %d discarded an intact disk", nodeID)
+		}
+	}
+}
+
+// beginMembershipChange starts to add the extra node, or to remove it if it exists. finish repeats the request until it has taken effect.
+func (c *testCluster) beginMembershipChange(throughNodeID uint64) (finish func()) {
+	isAddition := c.nodes[extraNodeID] == nil
+	if isAddition {
+		c.addMachine(extraNodeID, "extra")
+		c.startNodes(extraNodeID)
+	}
+	change := func(replica *Replica, ctx context.Context) error {
+		if isAddition {
+			return replica.AddMember(ctx, extraNodeID, "extra")
+		}
+		if err := replica.RemoveMember(ctx, extraNodeID); err != nil && !strings.Contains(err.Error(), "is not a member of the cluster") {
+			return err
+		}
+		return nil
+	}
+	var firstAttempt sync.WaitGroup
+	replica, ctx := c.nodes[throughNodeID].Replica, c.newContext(2*recoveryGrace)
+	firstAttempt.Go(func() { _ = change(replica, ctx) })
+	return func() {
+		firstAttempt.Wait()
+		c.waitUntil("the members have changed", func() bool { return change(c.nodes[throughNodeID].Replica, c.newContext(recoveryGrace)) == nil })
+		if !isAddition {
+			c.waitForState(extraNodeID, StateRemoved)
+			c.crashNodes(extraNodeID)
+			delete(c.nodes, extraNodeID)
 		}
 	}
 }

@@ -99,6 +99,15 @@ func (c *core) findEntry(index uint64) *raftpb.Entry {
 	return entries[0]
 }
 
+// listEntries returns nothing if the range is empty, or its start is compacted. lastIndex must not exceed the log's last.
+func (c *core) listEntries(firstIndex, lastIndex uint64) []*raftpb.Entry {
+	if firstIndex > lastIndex {
+		return nil
+	}
+	entries, _ := c.store.Log.Entries(firstIndex, lastIndex+1, math.MaxUint64)
+	return entries
+}
+
 func measureEntries(entries []*raftpb.Entry) (byteCount uint64) {
 	for _, entry := range entries {
 		byteCount += entryOverheadBytes + uint64(len(entry.Data))
@@ -107,11 +116,8 @@ func measureEntries(entries []*raftpb.Entry) (byteCount uint64) {
 }
 
 func (w *logWriter) listAppliedEntries() []*raftpb.Entry {
-	// The range is within the log, which only the loop compacts, so the sole
-	// possible error is that of an empty log.
 	firstIndex, _ := w.store.Log.FirstIndex()
-	entries, _ := w.store.Log.Entries(firstIndex, w.applied.Position.GetIndex()+1, math.MaxUint64)
-	return entries
+	return w.listEntries(firstIndex, w.applied.Position.GetIndex())
 }
 
 // compactLog drops the oldest applied entries beyond the retention, except

@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"fmt"
-	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -77,12 +76,8 @@ func (r *recovery) buildReply(ctx context.Context, fromNodeID uint64, prepare fu
 
 // listLoggedMemberships returns the memberships that the entries from firstIndex to lastIndex propose.
 func (c *core) listLoggedMemberships(firstIndex, lastIndex uint64) (memberships []*wire.Membership, _ error) {
-	if firstIndex > lastIndex {
-		return nil, nil
-	}
-	// This fails only after a compaction, which means that the entries were applied meanwhile. The next poll reports that.
-	entries, _ := c.store.Log.Entries(firstIndex, lastIndex+1, math.MaxUint64)
-	for _, entry := range entries {
+	// After a compaction the entries are applied, which the next poll reports.
+	for _, entry := range c.listEntries(firstIndex, lastIndex) {
 		if entry.GetType() != raftpb.EntryConfChangeV2 {
 			continue
 		}

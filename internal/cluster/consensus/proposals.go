@@ -127,6 +127,8 @@ type proposalTable struct {
 	unsent       []*proposal
 	// forwarded holds, on the leader, the followers' entries for the next flush.
 	forwarded []*raftpb.Entry
+	// confChangeIndex is the index of the log's last membership change, or 0.
+	confChangeIndex uint64
 }
 
 func newProposalTable(c *core) *proposalTable {
@@ -194,10 +196,26 @@ func (t *proposalTable) takeEntries(proposer uint64) ([]*raftpb.Entry, error) {
 	return entries, nil
 }
 
+// noteEntries records entries, which replace the log from their first index on.
+func (t *proposalTable) noteEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			t.confChangeIndex = entry.GetIndex()
+		} else if entry.GetIndex() <= t.confChangeIndex {
+			t.confChangeIndex = 0
+		}
+	}
+}
+
 // flushProposals steps one MsgProp, so the leader sends one MsgApp to each peer.
+//
+// A leader appends nothing after a membership change until it has applied that. It would otherwise commit those entries
+// in the previous membership, whose majorities a restarted node no longer consults.
 func (t *proposalTable) flushProposals() {
 	if !t.isLeader() {
 		t.forwarded = nil
+	} else if t.confChangeIndex > t.applied.Position.GetIndex() {
+		return
 	}
 	entries, err := t.takeEntries(t.incarnation.Nonce)
 	if err != nil {

@@ -47,7 +47,7 @@ func TestRemovalCountsOnlyDisksThatAcknowledge(t *testing.T) {
 	}
 }
 
-// The entry of an earlier attempt commits along with the quorum check's own.
+// An earlier change takes effect during the quorum check, which would otherwise reject the plan.
 func TestChangeThatTakesEffectIsNotRejected(t *testing.T) {
 	runClusterTest(t, 3, 72, nil, func(t *testing.T, c *testCluster) {
 		leader, followers := c.findRoles()
@@ -62,8 +62,9 @@ func TestChangeThatTakesEffectIsNotRejected(t *testing.T) {
 		s := c.nodes[leader].view.Load().session
 		current := s.view.Load().membership
 		next := require.Value(planChange(current, request))
+		earlier := require.Value(planChange(current, &wire.ChangeRequest{Type: wire.ChangeRequest_ADD, NodeId: 4, PeerAddress: "node4"}))
 		c.runOnLoop(leader, func(s *session) {
-			if err := s.raft.ProposeConfChange(require.Value(buildConfChange(current, next))); err != nil {
+			if err := s.raft.ProposeConfChange(require.Value(buildConfChange(current, earlier))); err != nil {
 				t.Error(err)
 			}
 		})

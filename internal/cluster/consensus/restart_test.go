@@ -138,3 +138,19 @@ func TestImageFromBeforeGrowthLeadsNoSecondCluster(t *testing.T) {
 		c.requireRejoined(1)
 	})
 }
+
+func TestLeaderAppendsNothingAfterUnappliedMembershipChange(t *testing.T) {
+	runClusterTest(t, 3, 78, nil, func(t *testing.T, c *testCluster) {
+		leader, _ := c.findRoles()
+		c.network.Isolate(c.nodes[leader].address)
+		current := c.nodes[leader].view.Load()
+		expectedIndex := current.session.store.GetLastPosition().Index + 1
+		next := require.Value(planChange(current.membership, &wire.ChangeRequest{Type: wire.ChangeRequest_ADD, NodeId: 4, PeerAddress: "node4"}))
+		require.ErrorIs(t, current.session.reconfigurer.proposeChange(c.newContext(heartbeatInterval), current.membership, next), context.DeadlineExceeded)
+		require.ErrorIs(t, c.tryWrite(c.nodes[leader].Replica, heartbeatInterval), context.DeadlineExceeded)
+		lastIndex := current.session.store.GetLastPosition().Index
+		require.True(t, lastIndex == expectedIndex, "the log ends at index %d, expected %d", lastIndex, expectedIndex)
+		c.network.Heal()
+		c.writeKeys(leader, 1)
+	})
+}

@@ -68,6 +68,7 @@ func newSession(r *Replica, opened *store.Store, contents *store.Contents, isTru
 		reads: s.reads, history: s.history, envelopes: make(chan inboundEnvelope, maxInboxEnvelopes), nextProbeTicks: map[uint64]uint64{},
 	}
 	s.auditor.hashes.recordHash(s.applied.Position.GetIndex(), s.applied.StateHash)
+	s.proposals.noteEntries(s.listEntries(s.applied.Position.GetIndex()+1, opened.GetLastPosition().Index))
 	s.adoptMembership(contents.Membership)
 	s.publishState()
 	return s
@@ -161,6 +162,7 @@ func (s *session) processReady() {
 func (s *session) dispatchReady(ready raft.Ready) {
 	if len(ready.Entries) > 0 {
 		s.history.lastAppendedIndex = ready.Entries[len(ready.Entries)-1].GetIndex()
+		s.proposals.noteEntries(ready.Entries)
 		s.outbox.noteAppend(s.history.lastAppendedIndex)
 	}
 	for _, message := range ready.Messages {

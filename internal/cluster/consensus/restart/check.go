@@ -6,6 +6,7 @@
 //   - The other voters that answer must intersect every majority. Each quorum that counted this node then includes one of them.
 //   - Each of them stores a fence, and attaches it to its later votes and acknowledgments. So such a quorum is either
 //     reflected in an answer, or its receiver learns that this node has restarted.
+//   - That holds for the newest membership, and for each later one in a peer's log.
 //   - If a peer knows something that the disk should hold and does not, the disk is contradicted; see Disk.
 //   - The node abstains in the highest reported term, in which it may have voted.
 //   - It supports no candidate whose log is behind the best reported one, the floor, because it may have acknowledged all of that log.
