@@ -13,11 +13,14 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // runWithSlowDisks gives test a function that sets the duration of a node's fsyncs.
 func runWithSlowDisks(t *testing.T, test func(c *testCluster, setSyncDelay func(nodeID uint64, delay time.Duration))) {
+	runWithSlowDisksAndTimeout(t, 0, test)
+}
+
+func runWithSlowDisksAndTimeout(t *testing.T, electionTimeout time.Duration, test func(c *testCluster, setSyncDelay func(nodeID uint64, delay time.Duration))) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
 		var delays [testNodeCount + 1]atomic.Int64
@@ -28,6 +31,7 @@ func runWithSlowDisks(t *testing.T, test func(c *testCluster, setSyncDelay func(
 				}
 				return nil
 			}))
+			options.ElectionTimeout = electionTimeout
 			c.options[id] = options
 		}
 		c.formatNodes()
@@ -91,9 +95,9 @@ func TestNodesWithEquallySlowDisksStayReady(t *testing.T) {
 
 // uploadWithSlowFsyncs returns the errors of overlapping uploads, and of CheckReady after each.
 // The nodes' fsyncs take a little over syncDelay and are out of phase, so a node is up to one fsync behind the majority.
-func uploadWithSlowFsyncs(t *testing.T, syncDelay time.Duration) error {
+func uploadWithSlowFsyncs(t *testing.T, syncDelay, electionTimeout time.Duration) error {
 	errs := make([]error, testParameterCount)
-	runWithSlowDisks(t, func(c *testCluster, setSyncDelay func(uint64, time.Duration)) {
+	runWithSlowDisksAndTimeout(t, electionTimeout, func(c *testCluster, setSyncDelay func(uint64, time.Duration)) {
 		var requests []api.UploadRequest
 		for marker := range testParameterCount {
 			requests = append(requests, c.prepareUpload(1, 0, marker))
@@ -117,11 +121,13 @@ func uploadWithSlowFsyncs(t *testing.T, syncDelay time.Duration) error {
 }
 
 func TestNodesWithSubsecondFsyncsStayReadyUnderLoad(t *testing.T) {
-	require.NoError(t, uploadWithSlowFsyncs(t, 750*time.Millisecond))
+	require.NoError(t, uploadWithSlowFsyncs(t, 750*time.Millisecond, 0))
 }
 
 func TestNodesWithFsyncsOverOneSecondStayReadyUnderLoad(t *testing.T) {
-	require.NoError(xfail.Mark(t), uploadWithSlowFsyncs(t, 1200*time.Millisecond))
+	for _, syncDelay := range []time.Duration{1200 * time.Millisecond, 2500 * time.Millisecond} {
+		require.NoError(t, uploadWithSlowFsyncs(t, syncDelay, 2*syncDelay))
+	}
 }
 
 // Five nodes are the fewest whose owner reads a group's unreleased sum from its disk. That read makes the disk slow.

@@ -88,7 +88,6 @@ type Command struct {
 	//	*Command_Import
 	//	*Command_Report
 	//	*Command_Part
-	//	*Command_EndGeneration
 	//	*Command_AddTask
 	//	*Command_DeleteTask
 	//	*Command_MigrationPart
@@ -229,15 +228,6 @@ func (x *Command) GetPart() *Part {
 	return nil
 }
 
-func (x *Command) GetEndGeneration() *EndGeneration {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_EndGeneration); ok {
-			return x.EndGeneration
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetAddTask() *NamedTask {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AddTask); ok {
@@ -357,10 +347,6 @@ type Command_Part struct {
 	Part *Part `protobuf:"bytes,21,opt,name=part,proto3,oneof"`
 }
 
-type Command_EndGeneration struct {
-	EndGeneration *EndGeneration `protobuf:"bytes,22,opt,name=end_generation,json=endGeneration,proto3,oneof"`
-}
-
 type Command_AddTask struct {
 	// The number must follow TaskList.last_number.
 	AddTask *NamedTask `protobuf:"bytes,90,opt,name=add_task,json=addTask,proto3,oneof"`
@@ -413,8 +399,6 @@ func (*Command_Import) isCommand_Kind() {}
 func (*Command_Report) isCommand_Kind() {}
 
 func (*Command_Part) isCommand_Kind() {}
-
-func (*Command_EndGeneration) isCommand_Kind() {}
 
 func (*Command_AddTask) isCommand_Kind() {}
 
@@ -4048,48 +4032,11 @@ func (x *GroupSample) GetReleaseCount() uint64 {
 	return 0
 }
 
-// EndGeneration fences every Accept and Publish that may have counted a lost disk as a storage node.
-type EndGeneration struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EndGeneration) Reset() {
-	*x = EndGeneration{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EndGeneration) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EndGeneration) ProtoMessage() {}
-
-func (x *EndGeneration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EndGeneration.ProtoReflect.Descriptor instead.
-func (*EndGeneration) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
-}
-
 var File_internal_cluster_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xf9\b\n" +
+	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xba\b\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\vcreate_task\x18\x02 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\n" +
@@ -4101,8 +4048,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rchange_client\x18\a \x01(\v2\x19.acfl.ledger.ChangeClientH\x00R\fchangeClient\x12-\n" +
 	"\x06import\x18\b \x01(\v2\x13.acfl.ledger.ImportH\x00R\x06import\x12-\n" +
 	"\x06report\x18F \x01(\v2\x13.acfl.ledger.ReportH\x00R\x06report\x12'\n" +
-	"\x04part\x18\x15 \x01(\v2\x11.acfl.ledger.PartH\x00R\x04part\x12C\n" +
-	"\x0eend_generation\x18\x16 \x01(\v2\x1a.acfl.ledger.EndGenerationH\x00R\rendGeneration\x123\n" +
+	"\x04part\x18\x15 \x01(\v2\x11.acfl.ledger.PartH\x00R\x04part\x123\n" +
 	"\badd_task\x18Z \x01(\v2\x16.acfl.ledger.NamedTaskH\x00R\aaddTask\x12:\n" +
 	"\vdelete_task\x18[ \x01(\v2\x17.acfl.ledger.DeleteTaskH\x00R\n" +
 	"deleteTask\x12:\n" +
@@ -4114,7 +4060,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10delete_retention\x18r \x01(\v2\x16.acfl.ledger.RetentionH\x00R\x0fdeleteRetention\x12\x1f\n" +
 	"\vtask_number\x18\x0f \x01(\x04R\n" +
 	"taskNumberB\x06\n" +
-	"\x04kindJ\x04\b\x14\x10\x15\"c\n" +
+	"\x04kindJ\x04\b\x16\x10\x17J\x04\b\x14\x10\x15\"c\n" +
 	"\x04Part\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12\x14\n" +
@@ -4450,8 +4396,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rrelease_count\x18\v \x01(\x04R\freleaseCountB\x0e\n" +
 	"\f_served_lossB\r\n" +
 	"\v_local_lossB\x19\n" +
-	"\x17_worse_than_local_share\"\x0f\n" +
-	"\rEndGenerationB7Z5github.com/acfl/acfl/internal/cluster/ledger/ledgerpbb\x06proto3"
+	"\x17_worse_than_local_shareB7Z5github.com/acfl/acfl/internal/cluster/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescOnce sync.Once
@@ -4466,7 +4411,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -4513,7 +4458,6 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Checkpoint)(nil),       // 42: acfl.ledger.Checkpoint
 	(*Event)(nil),            // 43: acfl.ledger.Event
 	(*GroupSample)(nil),      // 44: acfl.ledger.GroupSample
-	(*EndGeneration)(nil),    // 45: acfl.ledger.EndGeneration
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	9,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
@@ -4525,69 +4469,68 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	25, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
 	18, // 7: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
 	2,  // 8: acfl.ledger.Command.part:type_name -> acfl.ledger.Part
-	45, // 9: acfl.ledger.Command.end_generation:type_name -> acfl.ledger.EndGeneration
-	7,  // 10: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
-	8,  // 11: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
-	2,  // 12: acfl.ledger.Command.migration_part:type_name -> acfl.ledger.Part
-	27, // 13: acfl.ledger.Command.request_seal:type_name -> acfl.ledger.SealRequest
-	28, // 14: acfl.ledger.Command.submit_advance:type_name -> acfl.ledger.Advance
-	29, // 15: acfl.ledger.Command.restart_epoch:type_name -> acfl.ledger.RestartEpoch
-	26, // 16: acfl.ledger.Command.add_retention:type_name -> acfl.ledger.Retention
-	26, // 17: acfl.ledger.Command.delete_retention:type_name -> acfl.ledger.Retention
-	4,  // 18: acfl.ledger.Migration.tasks:type_name -> acfl.ledger.MigratedTask
-	33, // 19: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
-	35, // 20: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
-	7,  // 21: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
-	6,  // 22: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
-	10, // 23: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	35, // 24: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	34, // 25: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	43, // 26: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	12, // 27: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	11, // 28: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
-	14, // 29: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	16, // 30: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	15, // 31: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	31, // 32: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	16, // 33: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	23, // 34: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
-	36, // 35: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	21, // 36: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	43, // 37: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	23, // 38: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	44, // 39: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 40: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	30, // 41: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	43, // 42: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	44, // 43: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	34, // 44: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
-	31, // 45: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	10, // 46: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	19, // 47: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	22, // 48: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	32, // 49: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	22, // 50: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	26, // 51: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
-	27, // 52: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
-	28, // 53: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
-	36, // 54: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	42, // 55: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	41, // 56: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	37, // 57: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
-	39, // 58: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
-	40, // 59: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
-	38, // 60: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
-	37, // 61: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
-	38, // 62: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
-	38, // 63: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
-	36, // 64: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	36, // 65: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	37, // 66: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	7,  // 9: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
+	8,  // 10: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
+	2,  // 11: acfl.ledger.Command.migration_part:type_name -> acfl.ledger.Part
+	27, // 12: acfl.ledger.Command.request_seal:type_name -> acfl.ledger.SealRequest
+	28, // 13: acfl.ledger.Command.submit_advance:type_name -> acfl.ledger.Advance
+	29, // 14: acfl.ledger.Command.restart_epoch:type_name -> acfl.ledger.RestartEpoch
+	26, // 15: acfl.ledger.Command.add_retention:type_name -> acfl.ledger.Retention
+	26, // 16: acfl.ledger.Command.delete_retention:type_name -> acfl.ledger.Retention
+	4,  // 17: acfl.ledger.Migration.tasks:type_name -> acfl.ledger.MigratedTask
+	33, // 18: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
+	35, // 19: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
+	7,  // 20: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
+	6,  // 21: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
+	10, // 22: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
+	35, // 23: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	34, // 24: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	43, // 25: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	12, // 26: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	11, // 27: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	14, // 28: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	16, // 29: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	15, // 30: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	31, // 31: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	16, // 32: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	23, // 33: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
+	36, // 34: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	21, // 35: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	43, // 36: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	23, // 37: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	44, // 38: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 39: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	30, // 40: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	43, // 41: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	44, // 42: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	34, // 43: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
+	31, // 44: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	10, // 45: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	19, // 46: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	22, // 47: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	32, // 48: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	22, // 49: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	26, // 50: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
+	27, // 51: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
+	28, // 52: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
+	36, // 53: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	42, // 54: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	41, // 55: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	37, // 56: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
+	39, // 57: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
+	40, // 58: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
+	38, // 59: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
+	37, // 60: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
+	38, // 61: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
+	38, // 62: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
+	36, // 63: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	36, // 64: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	37, // 65: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -4605,7 +4548,6 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_Import)(nil),
 		(*Command_Report)(nil),
 		(*Command_Part)(nil),
-		(*Command_EndGeneration)(nil),
 		(*Command_AddTask)(nil),
 		(*Command_DeleteTask)(nil),
 		(*Command_MigrationPart)(nil),
@@ -4624,7 +4566,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
