@@ -31,7 +31,7 @@ func (r *Runner) probeLinks(ctx context.Context, nodes []uint64) linkSpeeds {
 	if state := r.Catalog.GetLoaded(); state != nil {
 		request.MaxBytes = max(minProbeBytes, uint64(4*state.Layout.ParameterCount/probesPerModel))
 	}
-	ctx, cancel := context.WithTimeout(ctx, linkReportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.Transport.ScaleTimeout(linkReportTimeout))
 	defer cancel()
 	replies := make([]epochpb.ProbeLinksReply, len(nodes))
 	var calls sync.WaitGroup
@@ -56,7 +56,7 @@ func (r *Runner) probeLinks(ctx context.Context, nodes []uint64) linkSpeeds {
 
 func (r *Runner) handleProbeLinks(ctx context.Context, _ uint64, request *epochpb.ProbeLinksRequest) (*epochpb.ProbeLinksReply, error) {
 	r.lastProbeTime.Store(new(time.Now()))
-	ctx, cancel := context.WithTimeout(ctx, linkProbeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.Transport.ScaleTimeout(linkProbeTimeout))
 	defer cancel()
 	reply, padding := &epochpb.ProbeLinksReply{EchoedBytes: map[uint64]uint64{}}, make([]byte, request.MaxBytes)
 	var mutex sync.Mutex

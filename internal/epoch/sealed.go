@@ -46,7 +46,7 @@ type sealedEpoch struct {
 
 // loadSealedEpoch returns the epoch with that number, once this node has applied its seal and discardCount discards.
 func (r *Runner) loadSealedEpoch(ctx context.Context, number, discardCount uint64) (*sealedEpoch, error) {
-	waitContext, cancel := context.WithTimeout(ctx, sealWaitTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, r.Transport.ScaleTimeout(sealWaitTimeout))
 	defer cancel()
 	view, err := r.Ledger.WaitForView(waitContext, func(view *ledger.View) bool {
 		return view.Catalog.Version >= number || view.GetOpenEpoch() > number && countDiscards(view) >= discardCount

@@ -31,7 +31,9 @@ func (c scenario) getLogLength() uint8 {
 	return 2
 }
 
-type quorumVariant struct{ countsOwnDisk, skipsAttachedFences, skipsPendingMemberships, believesCopies, appendsDuringChange bool }
+type quorumVariant struct {
+	countsOwnDisk, skipsAttachedFences, skipsPendingMemberships, skipsCommittedFloor, believesCopies, appendsDuringChange bool
+}
 
 // replica is a node's disk. hasApplied refers to the membership change.
 type replica struct {
@@ -183,7 +185,9 @@ func (m quorumModel) stepAdmit(s quorumState) {
 		if m.getLogLength() > 1 && v.answer.length > 0 && !v.answer.hasApplied && !m.skipsPendingMemberships {
 			reply.PendingMemberships = []*wire.Membership{m.buildMembership(true)}
 		}
-		knowsChange = knowsChange || v.answer.hasApplied
+		if knowsChange = knowsChange || v.answer.hasApplied; v.answer.hasApplied && !m.skipsCommittedFloor {
+			check.RecordCommit(&wire.Position{Index: 1})
+		}
 		check.RecordAnswer(reply.RaftId, reply, now)
 	}
 	if _, s.isAdmitted = check.Advance(m.buildMembership(knowsChange), now); !s.isAdmitted {
@@ -253,6 +257,7 @@ func TestEveryQuorumSafeguardIsNeeded(t *testing.T) {
 		"attached fences":           {scenario{5, 5}, quorumVariant{skipsAttachedFences: true}},
 		"pending memberships":       {scenario{4, 3}, quorumVariant{skipsPendingMemberships: true}},
 		"no append during a change": {scenario{3, 4}, quorumVariant{appendsDuringChange: true}},
+		"floor of a removed node":   {scenario{5, 4}, quorumVariant{skipsCommittedFloor: true}},
 		"no address from a copy":    {scenario{3, 3}, quorumVariant{believesCopies: true}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -174,6 +174,7 @@ func (r *recovery) learnMembership(nodeID uint64, reply *wire.PollReply) error {
 		}
 	}
 	r.membershipIndexes[nodeID], r.leaderHint = reply.Membership.GetIndex(), cmp.Or(reply.LeaderNodeId, r.leaderHint)
+	r.check.RecordCommit(reply.History.GetApplied())
 	r.loop.adoptMembership(reply.Membership)
 	return nil
 }

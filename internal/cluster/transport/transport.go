@@ -162,6 +162,11 @@ func New(options Options) (*Transport, error) {
 // GetElectionTimeout returns Options.ElectionTimeout, or its default.
 func (t *Transport) GetElectionTimeout() time.Duration { return t.options.ElectionTimeout }
 
+// ScaleTimeout converts a timeout that suits DefaultElectionTimeout to the configured one.
+func (t *Transport) ScaleTimeout(timeout time.Duration) time.Duration {
+	return time.Duration(float64(timeout) * (float64(t.options.ElectionTimeout) / float64(DefaultElectionTimeout)))
+}
+
 // Start listens for peers and starts to dial them.
 func (t *Transport) Start() error {
 	t.mutex.Lock()

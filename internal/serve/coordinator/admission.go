@@ -40,7 +40,7 @@ func (c *Coordinator) checkQuorum() error {
 	if health.State != consensus.StateServing {
 		return api.NewProblem(api.CodeUnavailable, "node %d is %s", c.NodeID, health.State)
 	}
-	if !health.LeaderlessSince.IsZero() && time.Since(health.LeaderlessSince) > electionWaitDuration {
+	if !health.LeaderlessSince.IsZero() && time.Since(health.LeaderlessSince) > c.Transport.ScaleTimeout(electionWaitDuration) {
 		if health.LeaderID != 0 {
 			return api.NewProblem(api.CodeUnavailable, "node %d cannot reach its leader, node %d", c.NodeID, health.LeaderID)
 		}
@@ -171,7 +171,7 @@ func (c *Coordinator) watchQuorum(ctx context.Context) {
 
 // boundRequest returns a context that ends after requestTimeout, or once checkQuorum fails.
 func (c *Coordinator) boundRequest(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.Transport.ScaleTimeout(requestTimeout))
 	stop := context.AfterFunc(*c.quorum.Load(), cancel)
 	return ctx, func() {
 		stop()

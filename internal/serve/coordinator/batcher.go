@@ -71,7 +71,7 @@ func (c *Coordinator) extendBatch(batch ...*pendingAccept) []*pendingAccept {
 }
 
 func (c *Coordinator) proposeBatch(ctx context.Context, batch []*pendingAccept) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.Transport.ScaleTimeout(requestTimeout))
 	defer cancel()
 	accepts := make([]*ledgerpb.Accept, len(batch))
 	for index, pending := range batch {

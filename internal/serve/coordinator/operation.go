@@ -153,7 +153,7 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 }
 
 func (c *Coordinator) changeClient(ctx context.Context, clientKey []byte, action ledgerpb.ChangeClient_Action) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.Transport.ScaleTimeout(requestTimeout))
 	defer cancel()
 	if _, err := c.readView(ctx); err != nil {
 		return err

@@ -7,11 +7,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/catalog"
+	"github.com/acfl/acfl/internal/testutil/require"
 )
 
 func addCoordinator(tasks *TaskSet) *Coordinator {
-	c := &Coordinator{Options: Options{Tasks: tasks}, queue: newRequestQueue()}
+	peers := require.Value(transport.New(transport.Options{ClusterID: "test", NodeID: 1}))
+	c := &Coordinator{Options: Options{Tasks: tasks, Transport: peers}, queue: newRequestQueue()}
 	c.quorum.Store(new(context.Background()))
 	tasks.coordinators.Store(c, nil)
 	return c

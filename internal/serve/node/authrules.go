@@ -36,7 +36,7 @@ func (n *Node) verifyAuthRules(ctx context.Context) error {
 		if member.NodeID == n.options.NodeID || !n.transport.IsReachable(member.NodeID) {
 			continue
 		}
-		callCtx, cancel := context.WithTimeout(ctx, memberProbeTimeout)
+		callCtx, cancel := context.WithTimeout(ctx, n.transport.ScaleTimeout(memberProbeTimeout))
 		reply, err := n.transport.Call(callCtx, member.NodeID, methodGetAuthRules, nil)
 		cancel()
 		var other map[string]string

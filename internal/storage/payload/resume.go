@@ -50,7 +50,7 @@ func (s *Store) ResumeRepairs(ctx context.Context, keys []Key, voters []uint64) 
 func (s *Store) resumeRepair(ctx context.Context, key Key, sortedVoters []uint64) bool {
 	holders, hasAllReplies := map[erasure.Encoding][]uint64{}, true
 	for shardIndex, node := range sortedVoters {
-		callContext, cancel := context.WithTimeout(ctx, storeTimeout)
+		callContext, cancel := context.WithTimeout(ctx, s.transport.ScaleTimeout(storeTimeout))
 		reply, err := s.transport.Call(callContext, node, fetchMethod, key.appendTo(nil))
 		cancel()
 		hasAllReplies = hasAllReplies && err == nil

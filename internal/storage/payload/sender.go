@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/erasure"
 	"github.com/acfl/acfl/internal/storage/placement"
 )
@@ -43,6 +44,7 @@ type nodeQueue struct {
 type sender struct {
 	selector        *placement.Selector
 	isHeavilyLoaded func() bool
+	storeTimeout    time.Duration
 	// payloadCount is the number of calls of Replicate in progress.
 	payloadCount atomic.Int64
 	// pause is the latest pause, in nanoseconds.
@@ -55,9 +57,9 @@ type sender struct {
 	unflushedBytes int
 }
 
-func newSender(selector *placement.Selector, isHeavilyLoaded func() bool) *sender {
+func newSender(selector *placement.Selector, peers *transport.Transport) *sender {
 	return &sender{
-		selector: selector, isHeavilyLoaded: isHeavilyLoaded,
+		selector: selector, isHeavilyLoaded: peers.IsHeavilyLoaded, storeTimeout: peers.ScaleTimeout(storeTimeout),
 		hasWork: make(chan struct{}, 1), isFull: make(chan struct{}, 1), queues: map[uint64]*nodeQueue{},
 	}
 }
@@ -171,7 +173,7 @@ func (s *sender) sendBatch(ctx context.Context, node uint64, queue *nodeQueue, b
 		headers = t.encoding.AppendHeader(headers, shardIndex)
 		parts = append(parts, headers[len(headers)-erasure.HeaderBytes:], t.shards[shardIndex])
 	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.storeTimeout)
 	defer cancel()
 	reply, err := s.selector.Call(ctx, node, parts...)
 	if err == nil && len(reply) != 8 {

@@ -98,7 +98,7 @@ func Open(options Options) (*Store, error) {
 		records:        records,
 		cache:          newCache(maxCacheBytes),
 		dataShardLimit: erasure.MaxDataShards,
-		sender:         newSender(placement.NewSelector(options.Transport, options.NodeID, storeMethod), options.Transport.IsHeavilyLoaded),
+		sender:         newSender(placement.NewSelector(options.Transport, options.NodeID, storeMethod), options.Transport),
 		margins:        newMarginTracker(options.Transport.IsReachable),
 		metrics:        newMetrics(options.Registerer),
 		fetchSelector:  placement.NewSelector(options.Transport, options.NodeID, fetchMethod),

@@ -33,8 +33,8 @@ type Check struct {
 	// IsAdmitted is set by Advance. An empty disk has a new Raft ID and nothing to forget, so it starts admitted.
 	IsAdmitted bool
 
-	floor   *wire.Position
-	answers map[uint64]answer // the latest, by node ID
+	floor, committed *wire.Position
+	answers          map[uint64]answer // the latest, by node ID
 }
 
 type answer struct {
@@ -48,6 +48,14 @@ func (c *Check) RecordAnswer(nodeID uint64, reply *wire.PollReply, now time.Dura
 		c.answers = map[uint64]answer{}
 	}
 	c.answers[nodeID] = answer{reply, now}
+}
+
+// RecordCommit keeps the floor at or above position, which a peer has applied. That peer may have been removed by an entry that
+// no other answer has, and the node would otherwise adopt that membership and still support a log without it.
+func (c *Check) RecordCommit(position *wire.Position) {
+	if !c.IsAdmitted && c.committed.IsBehind(position) {
+		c.committed = position
+	}
 }
 
 // HasAnswer reports whether nodeID has answered since the start.
@@ -70,7 +78,7 @@ func (c *Check) Advance(newest *wire.Membership, now time.Duration) (highestTerm
 	if len(c.ListMissingVoters(newest, now)) > 0 {
 		return 0, false
 	}
-	var floor *wire.Position
+	floor := c.committed
 	for nodeID, answer := range c.answers {
 		highestTerm = max(highestTerm, answer.Term)
 		// Only a node that votes in some membership can become a leader, so another's floor could stop every election.
