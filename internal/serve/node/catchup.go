@@ -47,7 +47,9 @@ func (n *Node) canCatchUp() bool {
 			reachableCount++
 		}
 	}
-	return reachableCount > len(status.Members)/2 && (status.State == consensus.StateStarting || status.State == consensus.StateServing)
+	// A starting node with an alarm may wait for its operator.
+	isStarting := status.State == consensus.StateStarting && len(status.Alarms) == 0
+	return reachableCount > len(status.Members)/2 && (isStarting || status.State == consensus.StateServing)
 }
 
 func (n *Node) prepareToServe(ctx context.Context) error {
