@@ -90,11 +90,13 @@ func NewDecidingClient(incumbent, received string) Client {
 // else the covering entry with the nearest anchor, else a head without a region, else nil for the initial model.
 //
 // A client that does not decide deploys the offer untested, and may have received any entry. So it gets only a checked entry
-// that is its group's latest, and always gets an unchecked head.
+// that is its group's latest, or else its head. It always gets an unchecked head, unless a later checked entry of that group covers it.
 func (r Registry) SelectOffer(headID ID, client Client) *Entry {
 	head := r.getEntry(headID)
-	if r.isOutdated(headID, client.Received) {
-		head = r.getEntry(r.latest[headID.Group])
+	latest := r.getEntry(r.latest[headID.Group])
+	mayHaveLatest := !client.Decides && latest.IsChecked && client.Signature != nil && latest.coversOwnClient(client.Signature)
+	if mayHaveLatest || r.isOutdated(headID, client.Received) {
+		head = latest
 	}
 	isTrained := !headID.IsInitial()
 	if client.Signature == nil || isTrained && (head.coversOwnClient(client.Signature) || !client.Decides && !head.IsChecked) {

@@ -92,3 +92,12 @@ func TestNoiseOfACentroidDoesNotUncoverItsClients(t *testing.T) {
 		require.True(t, (offer == head) == isExpected, "with the noise %v the offer is %+v; the head is expected: %t", noise, offer, isExpected)
 	}
 }
+
+func TestClientThatDoesNotDecideGetsTheParentsLatestEntryWhileThatCoversIt(t *testing.T) {
+	inherited, latest := newEntry(1, 1, 5, 5), newEntry(1, 2, 10, 0)
+	r := newRegistry(t, inherited, latest)
+	for expected, signature := range map[*Entry][]float32{latest: {10, 2}, inherited: {0, 10}} {
+		actual := r.SelectOffer(inherited.ID, Client{Signature: signature})
+		require.True(t, actual == expected, "the signature %v is offered %+v, expected %+v", signature, actual, expected)
+	}
+}
