@@ -1,0 +1,67 @@
+# The restart rule, and identity by dialing
+
+## Problem
+
+Release 0.3.1 could lose acknowledged updates in two ways, each with an expected-failure test. A node trusted its disk after 5 s
+on the answers of a majority that included itself, so an older image and a stale node could elect each other. And a node without a leader
+adopted the members in any incoming poll, so a drill's copy could make live nodes discard their ledgers. Around those two decisions had grown
+the copying of log suffixes, the guards of a sole voter, two confirmations of callers, and 378 lines that parsed Pebble's private files.
+
+## The restart rule
+
+| Option | Result |
+|---|---|
+| Trust the disk after a grace period (0.3.1) | 2 of 3 restart. Loses entries: the model's trace has 6 steps |
+| Wait for every peer | Safe, but one dead node of 12 blocks every restart |
+| The other voters that answer intersect every majority | Chosen. Free for even counts; 3 nodes need all 3, and 5 need 4 |
+
+The operator's way out is `--trust-disk`. Its value is the nonce of the disk's previous start, not its number, which an older image repeats.
+A store that the same process reopens, as after a full disk, is trusted if its log is not shorter.
+
+### The rule alone was not enough
+
+A five-line prototype passed 60 random schedules, and the old model had only three nodes, where the rule means "all peers".
+A second model, with up to five voters and one membership change, runs the real `restart.Check`. The rule as designed has four holes.
+The first two were found by reasoning and confirmed by the model; the model found the other two.
+
+| Hole | Trace | Fix |
+|---|---|---|
+| A forgotten acknowledgment completes a quorum later | 5 voters: the silent leader holds it, and a peer acknowledges after it has answered the poll | Votes and acknowledgments carry the sender's fences. A leader that learns of a restart steps down if it holds an uncommitted acknowledgment of that node |
+| The silent leader has applied a change that the answering peers only logged | 4 to 3 voters | Answers list unapplied memberships, and the rule must hold in each |
+| The leader commits a later entry in the previous membership | 3 to 4 voters: the restarted node consults only the new one | The leader appends nothing until it has applied the change |
+| A removed node supplies the membership, but its log sets no floor | 5 to 4 voters | The floor is at least what any peer has applied |
+
+With attached fences the second round of polls is unnecessary: each reply either precedes its sender's answer, or reveals the restart. The first model confirms that (2.0 million states).
+The second searches 11.1 million states in ten scenarios. It has one leader, so forgotten votes with five voters are argued, not searched.
+A new leader's empty entry can still follow an unapplied change; it carries no data, and neither model covers it.
+
+Without the copying of suffixes, a restarted former leader that answers polls but reaches no majority blocks an election that needs a restarted node's vote.
+That node cannot tell whether those entries were committed, and `TestEntriesOfRestartedLeaderSetFloor` runs both histories.
+
+### Pebble's files
+
+The plan was to delete the parsers and treat a silently shortened log as a rollback. That would have made a one-node cluster lose records silently,
+and let two damaged nodes count each other. A counter of synced commits, copied without an fsync into a 16-byte file, detects every such loss without knowing
+a format, including the missing log that the parsers could not see. Its cost is one `pwrite` for each fsync; it can lag after a power loss.
+
+The first version discarded such a store. Then one bad last record and one dead node stopped five voters, and two bad records stopped four for good.
+Now the disk only does not count until it has been admitted, after which it reports its floor in place of its log.
+
+## Identity
+
+Each process presents a nonce, and an unknown one triggers a dial of the registered address. A plain nonce would be readable by anyone who can dial,
+including a replaced machine with a valid certificate, so the accepting side shows only its hash, and each peer gets another nonce.
+Refusing at the handshake removed the lists of open methods, the discovery lane, and the rule that a conflict from a non-member needs confirmation.
+Unconfirmed callers get one read-only reply with the members. The cost: a node whose peers have all moved needs a current `peer.members`.
+
+## Voting before the repair
+
+A node with an empty disk waited for every task's epoch before it voted, a discard waited for dead voters, and their removal waited for the epoch.
+It now votes once its log has caught up, and `member remove --lost` waits for no data, so `EndGeneration` is gone. The copying of a stalled task's payloads was to go too,
+but without it the intact updates of that epoch lose a copy with each replaced disk. It stays, without the fence, and the node stays `repairing`.
+
+## Timeouts
+
+`peer.election_timeout` scales the transport's and Raft's timers. That alone did not fix slow fsyncs: at 1.2 s and 2.5 s the test failed on the coordinator's fixed 5 s.
+The request, storage and link-probe timeouts now scale too. With round trips of 650 ms, a quarter of the failovers took over 60 s at 600 ms;
+at 3.25 s, 1,000 took 6 s at the median and 45 s at most, in simulated time.
