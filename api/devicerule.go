@@ -14,7 +14,8 @@ const (
 	HeaderReceived = "Acfl-Received"
 	// HeaderEntry names the entry of the offer, which is the model of the reply.
 	HeaderEntry = "Acfl-Entry"
-	// HeaderHeadURL and HeaderHeadEntry name the head of the client's group, if that is not the offer.
+	// HeaderHeadURL names the head of the client's group, if that is not the offer. The client stores that head or
+	// a fine-tuned model under HeaderHeadEntry, which defaults to HeaderEntry.
 	HeaderHeadURL   = "Acfl-Head-Url"
 	HeaderHeadEntry = "Acfl-Head-Entry"
 	// HeaderWithdrawn with the value HeaderTrue states that a rollback withdrew the entry of HeaderIncumbent.

@@ -10,6 +10,8 @@ type Assignment struct {
 	Base Base
 	// TrainingModel is nil if the client trains from the offer.
 	TrainingModel Vector
+	// isCandidate is set if that is a candidate which differs from the head.
+	isCandidate bool
 	// Request is nil unless the client is asked to report its loss under the offer and under each of Models.
 	Request *check.Request
 	Models  []Vector
@@ -28,6 +30,7 @@ func (r *Router) AssignApplicant(deployment Deployment, applicant check.Applican
 	isSampled := applicant.IsSampled(group.Check.ComputeSampledShare(r.traffic))
 	if isSampled && assignment.Base.IsLagging {
 		assignment.TrainingModel, assignment.Base = group.Vectors[CandidateModel], s.getCandidateBase(id)
+		assignment.isCandidate = true
 	}
 	if assignment.Base.IsEvaluator = !applicant.OnlyTrains; applicant.OnlyTrains || !isSampled {
 		return assignment

@@ -101,14 +101,12 @@ func (e *Editor) restoreFoldedGroups(ctx context.Context, id uint64, checkpoints
 // withdrawEntries removes the entries that the group id has published after restored. Each head and each checkpoint
 // that is one of them points to restored instead. It returns the rollbacks of the groups with such a head.
 func (e *Editor) withdrawEntries(id uint64, restored *registry.Entry) (events []Event) {
-	withdrawal := registry.Withdrawal{Last: registry.ID{Group: id, Version: e.state.Version, Index: e.state.lastEntryIndex}}
-	if restored.ID.Group == id {
-		withdrawal.After = restored.ID
-	}
+	withdrawal := e.newWithdrawal(id, restored)
 	isWithdrawn := func(entry *registry.Entry) bool { return withdrawal.Contains(entry.ID) }
 	for _, seed := range e.state.Pool.ListGroups() {
 		if former := e.state.Groups[seed.ID]; isWithdrawn(former.Head) {
 			e.repointGroup(seed.ID, restored, former.CreatedVersion, nil)
+			e.state.Groups[seed.ID].addWithdrawals(e.newWithdrawal(seed.ID, restored))
 			evidence := fmt.Appendf(nil, `{"withdrawing_group":%d}`, id)
 			events = append(events, Event{Type: api.EventRollback, ByOperator: true, Group: seed.ID, Evidence: evidence})
 		}
@@ -121,6 +119,14 @@ func (e *Editor) withdrawEntries(id uint64, restored *registry.Entry) (events []
 	}
 	e.state.Groups[id].addWithdrawals(withdrawal)
 	return events
+}
+
+func (e *Editor) newWithdrawal(id uint64, restored *registry.Entry) registry.Withdrawal {
+	withdrawal := registry.Withdrawal{Last: registry.ID{Group: id, Version: e.state.Version, Index: e.state.lastEntryIndex}}
+	if restored.ID.Group == id {
+		withdrawal.After = restored.ID
+	}
+	return withdrawal
 }
 
 func (g *Group) addWithdrawals(withdrawals ...registry.Withdrawal) {

@@ -56,11 +56,15 @@ func (d Deployment) GetModelGroup() uint64 {
 	return d.Offer.ID.Group
 }
 
-// DescribeOffer returns the deployment as the client sees it.
-func (d Deployment) DescribeOffer(formatURL func(model Vector) string) api.Offer {
+// DescribeOffer returns the deployment as the client with that assignment sees it.
+func (d Deployment) DescribeOffer(assignment Assignment, formatURL func(model Vector) string) api.Offer {
 	offer := api.Offer{Entry: d.Offer.ID.String(), Received: d.Received, IsIncumbentWithdrawn: d.IsIncumbentWithdrawn}
 	if d.Decides && !d.OffersHead() {
 		offer.HeadURL, offer.HeadEntry = formatURL(d.Head.Model), d.Head.ID.String()
+	}
+	// The client stores a fine-tuned model under HeadEntry.
+	if d.Decides && assignment.isCandidate {
+		offer.HeadEntry = registry.NewCandidateID(d.Group, assignment.Base.Version).String()
 	}
 	return offer
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,6 +35,10 @@ type ID struct {
 	// Index orders the entries of one version. It is 0 for that of a group's step, which precedes all edits.
 	Index uint32
 }
+
+// NewCandidateID returns the ID by which a device names a model that it has trained from the candidate of group at version.
+// No entry has it, and it follows those of that version. So a rollback withdraws it even if it restores the group's head.
+func NewCandidateID(group, version uint64) ID { return ID{group, version, math.MaxUint32} }
 
 // IsInitial reports whether id is the task's initial model.
 func (id ID) IsInitial() bool { return id == ID{} }

@@ -66,7 +66,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	formatURL := func(model engine.Vector) string {
 		return api.FormatModelURL(state.FormatModelName(model, request.Encoding), reply.BaseName)
 	}
-	reply.ModelGroup, reply.Offer = deployment.GetModelGroup(), deployment.DescribeOffer(formatURL)
+	reply.ModelGroup, reply.Offer = deployment.GetModelGroup(), deployment.DescribeOffer(deployment.Assignment, formatURL)
 	if err != nil || len(request.Body) == 0 {
 		return reply, err
 	}
@@ -75,6 +75,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	// Reported losses have no noise, so a private task issues no evaluation ticket.
 	if (request.IsEvaluator || request.Decides) && state.Privacy == nil {
 		assignment = state.Router.AssignApplicant(deployment, c.newApplicant(state, request, client))
+		reply.Offer = deployment.DescribeOffer(assignment, formatURL)
 	}
 	if reply.Evaluation, err = c.buildEvaluationRequest(state, assignment, request.ClientID, formatURL); err != nil {
 		return api.CheckInReply{}, err

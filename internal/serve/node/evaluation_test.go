@@ -153,8 +153,7 @@ func TestUncoveredClientIsOfferedTheInitialModelAndTheHead(t *testing.T) {
 		require.True(c, reply.Evaluation.TrainingURL == candidate.Location, "the client trains from %q, expected the candidate", reply.Evaluation.TrainingURL)
 		head := require.Value(c.getCoordinator(3).GetNamedModel(c.ctx, strings.TrimPrefix(reply.Offer.HeadURL, api.ModelsPath), ""))
 		require.True(c, slices.Equal(c.decodeModel(head, nil), c.readServedModel(group)), "the head URL does not name the served model")
-		covered := c.checkInEvaluator(1)
-		require.True(c, covered.Offer.Entry == reply.Offer.HeadEntry, "a covered client is offered %q, expected %q", covered.Offer.Entry, reply.Offer.HeadEntry)
+		require.True(c, c.checkInEvaluator(1).ModelGroup == group, "a covered client is not offered the head")
 		counts := map[string]float64{}
 		for _, family := range require.Value(registry.Gather()) {
 			for _, metric := range family.Metric {

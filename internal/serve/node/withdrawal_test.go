@@ -26,7 +26,7 @@ func TestWithdrawalSurvivesRestartAndMerge(t *testing.T) {
 		offer := c.checkInWithIncumbent(withdrawn)
 		require.True(c, offer.Entry == kept, "the offer is %+v after the rollback, expected entry %q", offer, kept)
 
-		c.applyOperation(api.Operation{Type: api.EventRetire, Group: group, Successor: 3})
+		c.applyOperation(api.Operation{Type: api.EventRetire, Group: group})
 		c.stopNodes()
 		c.startNodes()
 		for incumbent, isExpected := range map[string]bool{withdrawn: true, kept: false, api.InitialEntry: false, "of another task": false} {
@@ -48,5 +48,20 @@ func TestCheckInWithoutSignatureGetsTheHeadOfTheLastGroup(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventRetire, Group: group, Successor: successor})
 		actual = c.checkInWithLocale("de0", "", nil).Group
 		require.True(c, actual == successor, "the client gets group %d after the retirement, expected %d", actual, successor)
+	})
+}
+
+func TestRollbackToTheHeadWithdrawsAModelThatWasTrainedFromTheCandidate(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		group := c.releaseSixUpdates(0)
+		c.applyOperation(api.Operation{Type: api.EventPause})
+		merge := c.applyOperation(api.Operation{Type: api.EventMerge, Group: group%2 + 1, Successor: group})
+		c.releaseSixUpdates(6)
+		offer := c.checkInWithIncumbent("")
+		require.True(c, offer.HeadEntry != "" && !c.checkInWithIncumbent(offer.HeadEntry).IsIncumbentWithdrawn, "the offer is %+v, expected a valid HeadEntry", offer)
+		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: merge.Version})
+		require.True(c, c.checkInWithIncumbent(offer.HeadEntry).IsIncumbentWithdrawn, "the fine-tuned model %q is not withdrawn", offer.HeadEntry)
+		actual := c.checkInWithIncumbent(offer.Entry)
+		require.True(c, actual.Entry == offer.Entry && !actual.IsIncumbentWithdrawn, "the offer is %+v, expected the unchanged head %q", actual, offer.Entry)
 	})
 }

@@ -175,7 +175,7 @@ func (r *Run) checkIn(client *simulatedClient, signature []byte) (reply, error) 
 		read.AcknowledgedSequence, read.LastSequence = acknowledgedSequence, received.parseHeader(api.HeaderLastSequence)
 		read.Client = client.index
 		r.latestGroups[client.community].Store(read.Group)
-		if received.header.Get(api.HeaderHeadEntry) != "" {
+		if received.header.Get(api.HeaderHeadURL) != "" {
 			// The offer can be an entry that no group serves, and depends on the client's token. checkEntries verifies it.
 			read.Group, read.Substitute = 0, nil
 		}
