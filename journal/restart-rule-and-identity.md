@@ -65,3 +65,9 @@ but without it the intact updates of that epoch lose a copy with each replaced d
 `peer.election_timeout` scales the transport's and Raft's timers. That alone did not fix slow fsyncs: at 1.2 s and 2.5 s the test failed on the coordinator's fixed 5 s.
 The request, storage and link-probe timeouts now scale too. With round trips of 650 ms, a quarter of the failovers took over 60 s at 600 ms;
 at 3.25 s, 1,000 took 6 s at the median and 45 s at most, in simulated time.
+
+## Random schedules
+
+All 500 schedules of `TestRandomFaults` passed. Of 500 whole-node schedules (`TestSchedule`, 180 s, 13,258 faults), 497 passed. Two failed only the check `communities`:
+a small community lost its group, for an unknown reason; three reruns of one seed passed. The third hung: between `Open` and `Start`, Pebble repeated the compaction of a table
+with a flipped bit, which stops a simulated clock. A store that fails before `Start` is now closed at once.

@@ -141,6 +141,11 @@ func (c *testCluster) startNodes(nodeIDs ...uint64) {
 }
 
 func (c *testCluster) startMachine(nodeID uint64, node *testNode) {
+	c.openMachine(nodeID, node)
+	node.Start()
+}
+
+func (c *testCluster) openMachine(nodeID uint64, node *testNode) {
 	logger := slog.New(slog.DiscardHandler)
 	if os.Getenv("ACFL_TEST_LOG") != "" {
 		logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", nodeID)
@@ -171,7 +176,6 @@ func (c *testCluster) startMachine(nodeID uint64, node *testNode) {
 	node.Replica, err = Open(options)
 	require.NoError(c.t, err)
 	require.NoError(c.t, node.transport.Start())
-	node.Start()
 }
 
 // copyDisk returns the disk as a power loss would leave it now.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/acfl/acfl/internal/cluster/consensus/store"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -182,4 +183,22 @@ func TestSnapshotIsInstalledWithoutHardLinks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStoreThatFailsBeforeStartIsClosed(t *testing.T) {
+	runClusterTest(t, 3, 55, nil, func(t *testing.T, c *testCluster) {
+		c.crashNodes(3)
+		node := c.nodes[3]
+		c.openMachine(3, node)
+		c.running[3] = node.Replica
+		opened := node.view.Load().session.store
+		node.setDiskFault(failWrites)
+		require.ErrorIs(t, opened.Sync(), syscall.ENOSPC)
+		c.waitForState(3, StateRecovering)
+		_, err := opened.NewSnapshot()
+		require.ErrorIs(t, err, store.ErrClosed)
+		node.diskFault.Store(nil)
+		node.Start()
+		c.waitForConvergence()
+	})
 }

@@ -168,9 +168,26 @@ func isDiskFull(err error) bool {
 
 // superviseSessions runs s, which may be nil, and then its successors.
 func (r *Replica) superviseSessions(s *session) {
+	var storeFailed <-chan struct{}
+	if s != nil {
+		storeFailed = s.store.Failed()
+	}
 	select {
 	case <-r.started:
 	case <-r.openContext.Done():
+	case <-storeFailed:
+		// Pebble repeats the compaction of a damaged table without a pause, until it is closed.
+		cause := s.store.GetFailure()
+		r.publishStop(StateRecovering, cause)
+		s.stop(cause)
+		s.store.Close()
+		select {
+		case <-r.started:
+		case <-r.openContext.Done():
+		}
+		if s = nil; !r.handleSessionEnd(cause) {
+			return
+		}
 	}
 	for {
 		var err error
