@@ -153,7 +153,7 @@ paths:
             Acfl-Evaluation-Ticket: {description: Opaque; asks the client for an EvaluationReport, schema: {type: string}}
             Acfl-Evaluation-Urls: {description: "The paths of up to 5 models to evaluate, separated by spaces", schema: {type: string}}
             Acfl-Training-Url: {description: "The path of the model to train from, if that is not the offer", schema: {type: string}}
-            Acfl-Model-Group: {description: "Present if the offer is not the head of Acfl-Group: the group that published it, or 0 for the initial model", schema: {type: integer}}
+            Acfl-Model-Group: {description: "Present if the offer is neither the head nor an earlier entry of Acfl-Group: the group that published it, or 0 for the initial model", schema: {type: integer}}
             Acfl-Entry: {description: "Opaque; the entry of the offer, or 0 for the initial model", schema: {type: string, maxLength: 64}}
             Acfl-Head-Url: {description: "With Acfl-Decide: the path of the head of Acfl-Group, if that is not the offer", schema: {type: string}}
             Acfl-Head-Entry: {description: "The entry under which to store that head or a fine-tuned model, if it is not Acfl-Entry", schema: {type: string, maxLength: 64}}

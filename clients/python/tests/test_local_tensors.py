@@ -142,6 +142,14 @@ def test_diverged_local_tensor_is_not_stored_without_held_out_data(client):
     assert client.load_local_tensors()["personal"].tolist() == [1, 1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue of README.md")
+def test_diverged_local_tensor_is_not_stored_without_any_loss(client):
+    learner = PersonalLearner(1e6)
+    learner.held_out_target = None
+    acfl.run_round(client, learner, LOCAL_NAMES)
+    assert client.load_local_tensors()["personal"].tolist() == [1, 1]
+
+
 @pytest.mark.parametrize("mask", [-np.inf, np.finfo(np.float32).min])
 def test_stored_mask_is_kept(client, mask):
     client.save_local_tensors({"personal": np.array([5, mask], np.float32)})

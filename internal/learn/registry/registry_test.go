@@ -7,6 +7,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func newEntry(group, version uint64, anchor ...float32) *Entry {
@@ -49,6 +50,15 @@ func TestOffer(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The client stores no token, so the registry cannot know that it has received the parent's unchecked head.
+func TestClientThatDoesNotDecideGetsNoEarlierEntryInChild(t *testing.T) {
+	childHead, parentHead := newEntry(1, 1, 10, 0), newEntry(1, 2, 10, 0)
+	parentHead.IsChecked = false
+	r, client := newRegistry(t, childHead, parentHead), Client{Signature: []float32{10, 0}}
+	require.True(t, r.SelectOffer(parentHead.ID, client) == parentHead, "a client of the parent does not get its head")
+	require.True(xfail.Mark(t), r.SelectOffer(childHead.ID, client) != childHead, "in the child, the client gets the earlier entry")
 }
 
 func TestAnchorBetweenTwoCommunitiesSupersedesNeither(t *testing.T) {
