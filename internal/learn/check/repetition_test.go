@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestRepeatingShareFollowsChangesOfSignatures(t *testing.T) {
@@ -28,6 +29,22 @@ func TestRepeatingShareFollowsChangesOfSignatures(t *testing.T) {
 		}
 		require.True(t, state.EstimateRepeatingShare() == step.expectedShare, "%s: the share is %v, expected %v", step.name, state.EstimateRepeatingShare(), step.expectedShare)
 	}
+}
+
+func TestOneRepeatingClientDoesNotSetRepeatingShare(t *testing.T) {
+	state := &State{}
+	for client := range uint64(maxTrackedClientCount) {
+		state.RecordSignatureNorm(client, 1, 0)
+	}
+	// Of those, only client 0 returns. It repeats its data, and 20 other clients have new data each day.
+	for day := 1.0; day <= 20; day++ {
+		state.RecordSignatureNorm(0, 1, day*24*3600)
+		for index := range uint64(20) {
+			state.RecordSignatureNorm(100+index, float32(day), day*24*3600)
+		}
+	}
+	share := state.EstimateRepeatingShare()
+	require.True(xfail.Mark(t), share <= 0.25, "the share is %v with 1 repeating client of 21, expected at most 0.25", share)
 }
 
 func TestErasureRemovesTrackedClient(t *testing.T) {

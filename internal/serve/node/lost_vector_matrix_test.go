@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,9 +31,10 @@ func (c *testCluster) contributeUpdates(community, firstMarker, count int) (grou
 	return group
 }
 
-// lossScenario builds a group with some kinds of vector. It uses only markers below firstUnusedMarker.
+// lossScenario builds a group that has the vectors kinds. It uses only markers below firstUnusedMarker.
 type lossScenario struct {
 	isPrivate  bool
+	kinds      string
 	buildGroup func(*testCluster) (group uint64)
 }
 
@@ -40,6 +42,7 @@ const firstUnusedMarker = 22
 
 var lossScenarios = map[string]lossScenario{
 	"unchecked": {
+		kinds: "buffer squares slots parallel sketches moments trailing prior snapshot_ region former_entry checkpoint",
 		buildGroup: func(c *testCluster) uint64 {
 			group, folded := c.contributeUpdates(0, 0, 6), c.contributeUpdates(1, 6, 6)
 			c.flushEpoch(1)
@@ -50,23 +53,27 @@ var lossScenarios = map[string]lossScenario{
 			return group
 		},
 	},
-	"trial": {buildGroup: (*testCluster).openTrial},
+	"trial": {kinds: "candidate frozen", buildGroup: (*testCluster).openTrial},
 	"checked": {
+		kinds:      "candidate lagging_ region",
 		buildGroup: func(c *testCluster) uint64 { return c.passFirstTrial() },
 	},
 	"retaining": {
+		kinds: "former_entry",
 		buildGroup: func(c *testCluster) uint64 {
 			folded := c.passFirstTrial()
 			return c.applyOperation(api.Operation{Type: api.EventMerge, Group: folded, Successor: folded%2 + 1}).Successor
 		},
 	},
 	"paused": {
+		kinds: "passed",
 		buildGroup: func(c *testCluster) uint64 {
 			c.applyOperation(api.Operation{Type: api.EventPause})
 			return c.releaseSixUpdates(0)
 		},
 	},
 	"private": {
+		kinds:     "candidate velocity served_velocity row_energies open_window checkpoint",
 		isPrivate: true, buildGroup: func(c *testCluster) uint64 {
 			for _, firstMarker := range []int{0, 10} {
 				c.contributeWithCohort(firstMarker)
@@ -78,6 +85,7 @@ var lossScenarios = map[string]lossScenario{
 		},
 	},
 	"closed window": {
+		kinds:     "closed_window",
 		isPrivate: true, buildGroup: func(c *testCluster) uint64 {
 			group := c.contributeWithCohort(0)
 			c.closeWindows(1)
@@ -121,6 +129,7 @@ func TestOneDiscardRecoversFromLossOfAnyBlobs(t *testing.T) {
 					if counters := c.getCoordinator(1).Ledger.GetView().Counters; counters.Applied < counters.Accepted {
 						c.flushEpoch(1)
 					}
+					c.requireVectorKinds(group, scenario.kinds)
 					digests := c.listGroupDigests(group)
 					require.True(c, len(digests) <= maxBlobCount, "group %d has %d blobs, expected at most %d", group, len(digests), maxBlobCount)
 					if caseIndex >= maxBlobCount {
@@ -137,6 +146,20 @@ func TestOneDiscardRecoversFromLossOfAnyBlobs(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// requireVectorKinds fails unless group has each of kinds, which are names without a numeric suffix.
+func (c *testCluster) requireVectorKinds(group uint64, kinds string) {
+	record := c.getCoordinator(1).Ledger.GetView().FindSeed(group)
+	isPresent := map[string]bool{
+		"region": record.Head.GetRegion() != nil, "former_entry": len(record.FormerEntries) > 0, "checkpoint": len(record.Checkpoints) > 0,
+	}
+	for _, vector := range record.Vectors {
+		isPresent[strings.TrimRight(vector.Name, "0123456789")] = true
+	}
+	for kind := range strings.FieldsSeq(kinds) {
+		require.True(c, isPresent[kind], "group %d has the vectors %v, expected one of kind %q", group, isPresent, kind)
 	}
 }
 
