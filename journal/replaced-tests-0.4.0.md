@@ -1,0 +1,29 @@
+# The tests that 0.4.0 replaced
+
+An independent tester (a model), who wrote none of the changes, compared the tests with those of 0.3.1. A test whose premise a design removes must get a replacement as strict.
+*By design* means weaker, for a reason that the design states. *No reason* means that the strict test is now back.
+
+| Test or area | Verdict | Finding |
+|---|---|---|
+| `TestNodesWithBadChecksumsDoNotCountEachOthersDisks` | No reason; **found a loss of data** | A clean stop had replaced the power loss. After a power loss the unsynced watermark was outdated, and a read lacked an acknowledged key in 120 of 120 runs; 0.3.1 passes 30 of 30. `TestBadChecksumsAfterPowerLossLoseNoEntry` |
+| `TestSmallGroupReleasesAgainAfterHeldCandidates` | No reason; **open bug** | Its 200 epochs had become 240. If half of the clients report, the error after 200 is 0.305, and the limit 0.2. 0.3.1 passes |
+| `TestMergeRetainsModelOfGroupWhoseClientsASpareWins` | No reason; **open bug** | The merge withdraws no incumbent, so P6 holds, but a new device is offered the initial model (error 0.95) |
+| `TestOneRepeatingClientDoesNotSetRepeatingShare` | No reason; **open bug** | No limit of the data: 20 clients return daily, and departed ones fill the 8 tracked slots. The device rule is not involved |
+| `TestPersonalVocabulariesDoNotFragmentCommunity` | No reason; **open bug** | It got another workload, with loss reports. The original one still gives 46 groups: `TestPersonalVocabulariesWithoutLossReportsDoNotFragmentCommunity` |
+| `TestSmallDialectWithLittleNoiseDoesNotOverfit` | A stated limit | Unchanged at 1.00 against 0.3. The loss on the devices' own data falls, so P6 holds and cannot help. Back as a bound |
+| `TestMigratedBufferSurvivesAMergeAndDoesNotDominateItsRelease` | No reason; passes | Its replacement checked only records |
+| `TestOneDiscardRecoversFromLossOfAnyBlobs` | No reason; passes | It no longer checked that a scenario has its vectors. Its cases with a stopped voter went by design |
+| Fixtures of every release | As strict; extended | They passed with a migration that creates no head. `TestEachReleasedGroupOfEveryReleaseHasAnEntry` does not |
+| `TestParallelDeltasOfLegacyBufferDoNotDominateRelease` | By design | It needs 113 rounds instead of at most 60, but now keeps the share, which is bounded by summed norms |
+| A restarted former leader; `suffix_test.go` | By design | The election now waits in five tests in which 0.3.1 elected. A new test shows that it ends with the partition, or with another voter's answer. With 3 of 5 nodes left it does not end |
+| Image of a one-node cluster | By design | 0.3.1 stopped it on contact with a peer. Now it keeps acknowledging writes without an alarm, if it starts without `peer.members` or during a partition. No test remains for that |
+| Bare odd majorities, moved peers, slow fsyncs, long round trips | By design | They need `--trust-disk`, a current `peer.members` or `peer.election_timeout`. The default timeout is not fixed |
+| Restart rule, copies, replaced machines, `TestRandomFaults`, `models/recovery` | As strict or stricter | Five planted bugs each failed a test. The 6 default seeds of `TestRandomFaults` miss a node that counts its own disk, and the two copy tests miss an unchecked nonce |
+| `faulttest` and `verify` | Stricter, but by design in two points | More faults, and no replaced model may return. A node must finish its repair before the next fault. An offer that is not the head is checked as an entry, and not for redirects |
+| Retention, sealing, unknown outcomes | As strict, but by design in one point | Three planted bugs each failed a test. A backup retains its whole catalog until it ends |
+| Migration | Mixed versions by design; one gap closed | Three planted bugs each failed a test. Two more, in a legacy buffer's scale and its flag for estimated rows, fail the restored test above. `TestClientWithItsOwnRowsDoesNotDominateReleaseOfMigratedBuffer` now imitates the migration, so it cannot see them |
+| Discards, lost centroids and checkpoints, faults on all three nodes, HTTP/2 refusals, lost probes | By design | Recovery is by whole units, and needs every voter |
+| Pins, retained models, comparisons, geometric rollback | By design | The replacements protect only devices that decide |
+| Expected failures that became bounds: false reports, biased deltas, noisy data, tiny groups, overfitting, one topic for each client | Stated limits, not fixed | `TestUncheckedGroupsDoNotOverfit` has an excess of 0.057 against the former goal of 0.05 |
+
+Not checked in detail: the libraries' tests, the dashboard's, and the deleted routing tests one by one.
