@@ -47,6 +47,15 @@ a format, including the missing log that the parsers could not see. Its cost is 
 The first version discarded such a store. Then one bad last record and one dead node stopped five voters, and two bad records stopped four for good.
 Now the disk only does not count until it has been admitted, after which it reports its floor in place of its log.
 
+**Wrong: the counter does not replace the parser of the log's end.** An independent tester (a model) cut the power, flipped a bit in the last record of two nodes, and kept the intact
+node down. The counters had reverted, so the others elected a leader without an acknowledged entry, in 120 of 120 runs; 0.3.1 waited. The adapted test had closed the stores first, which hid it.
+
+| Option | Result |
+|---|---|
+| Sync the counter after each commit | Exact, but two fsyncs in series. The test of slow fsyncs then fails at its timeout |
+| Sync it in parallel | Not tried: a torn last commit would look lost, so a bare majority would not restart after a power loss |
+| Keep the check for a bad checksum at the end of the log (chosen) | No cost while running. `tail.go` is back, with its false alarm on a torn log of 0.3.0. The counter still replaces the marker and the count of later fsyncs |
+
 ## Identity
 
 Each process presents a nonce, and an unknown one triggers a dial of the registered address. A plain nonce would be readable by anyone who can dial,

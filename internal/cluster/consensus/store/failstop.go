@@ -96,7 +96,7 @@ func (f *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return f.openForWrite(func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
 
-// ReuseForWrite starts an empty file: a recycled WAL would keep its earlier records, deleted ones included.
+// ReuseForWrite starts an empty file: a recycled WAL would keep its earlier records, and a torn write would look like a bad checksum.
 func (f *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return f.openForWrite(func() (vfs.File, error) {
 		if err := f.FS.Remove(oldName); err != nil {

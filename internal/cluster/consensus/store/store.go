@@ -109,7 +109,7 @@ type Contents struct {
 	Fences     map[uint64]*wire.Incarnation
 	Applied    *wire.Applied
 	Membership *wire.Membership
-	// HasLostCommits is true from an Open that lacked a synced commit until ClearLostCommits.
+	// HasLostCommits is true from an Open that may have lacked a synced commit until ClearLostCommits.
 	HasLostCommits bool
 }
 
@@ -124,7 +124,10 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Store, *Contents, 
 	// Without its pointer to the manifest, Pebble would take the store for a new one.
 	_, err := s.fs.Stat(s.getWatermarkPath())
 	s.options.ErrorIfNotExists = err == nil
-	s.db, err = pebble.Open(directory, s.options)
+	hasBadChecksum, err := verifyLogFiles(s.fs, directory)
+	if err == nil {
+		s.db, err = pebble.Open(directory, s.options)
+	}
 	if err != nil {
 		return nil, nil, s.checkResult(err)
 	}
@@ -136,6 +139,7 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Store, *Contents, 
 		s.Close()
 		return nil, nil, err
 	}
+	s.hasLostCommits = s.hasLostCommits || hasBadChecksum
 	if contents.HasLostCommits = s.hasLostCommits; s.hasLostCommits {
 		logger.Warn("the store has lost its last synced records", "directory", directory)
 	}

@@ -14,7 +14,7 @@ import (
 
 // Pebble opens a store without an error if its newest log is missing, or is damaged near the end. So each synced
 // commit stores its number, and afterwards overwrites this file with it. That needs no fsync: any value that it has had
-// is a lower bound, and one that fails its check is ignored.
+// is a lower bound, and one that fails its check is ignored. tail.go covers the commits that a power loss removes from it.
 //
 //	+----------------+---------------------+
 //	| commit count 8 | its complement 8    |
@@ -43,13 +43,7 @@ func (s *Store) openWatermark() (err error) {
 	return errors.Join(s.writeWatermark(math.MaxUint64), s.watermark.Sync())
 }
 
-func (s *Store) syncDirectory() error {
-	directory, err := s.fs.OpenDir(s.directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func (s *Store) syncDirectory() error { return syncAndClose(s.fs.OpenDir(s.directory)) }
 
 func (s *Store) getWatermarkPath() string { return s.fs.PathJoin(s.directory, watermarkFileName) }
 
@@ -61,7 +55,7 @@ func (s *Store) writeWatermark(count uint64) error {
 // ClearLostCommits records that the log again holds whatever it may have acknowledged. Only the writer of the log may call it.
 func (s *Store) ClearLostCommits() error {
 	s.hasLostCommits = false
-	return s.checkResult(errors.Join(s.writeWatermark(s.commitCount), s.watermark.Sync()))
+	return s.checkResult(errors.Join(s.writeWatermark(s.commitCount), s.watermark.Sync(), s.clearBadChecksum()))
 }
 
 // commitSynced is commitBatch with an fsync. Only the writer of the log may call it.
