@@ -7,10 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// The power loss reverts each watermark, so the damaged disks count as intact. The leader's disk keeps every entry.
+// The power loss reverts each watermark, so only the checksums reveal the damage. The leader's disk keeps every entry.
 func TestBadChecksumsAfterPowerLossLoseNoEntry(t *testing.T) {
 	for _, nodeCount := range []int{4, 5, 7} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
@@ -37,7 +36,7 @@ func TestBadChecksumsAfterPowerLossLoseNoEntry(t *testing.T) {
 						}
 					}
 				}
-				require.True(xfail.Mark(t), len(missingKeys) == 0, "a linearizable read lacks the acknowledged keys %q", missingKeys)
+				require.True(t, len(missingKeys) == 0, "a linearizable read lacks the acknowledged keys %q", missingKeys)
 			})
 		})
 	}
