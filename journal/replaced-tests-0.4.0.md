@@ -5,7 +5,7 @@ An independent tester (a model), who wrote none of the changes, compared the tes
 
 | Test or area | Verdict | Finding |
 |---|---|---|
-| `TestNodesWithBadChecksumsDoNotCountEachOthersDisks` | No reason; **found a loss of data** | A clean stop had replaced the power loss. After a power loss the unsynced watermark was outdated, and a read lacked an acknowledged key in 120 of 120 runs; 0.3.1 passes 30 of 30. `TestBadChecksumsAfterPowerLossLoseNoEntry` |
+| `TestNodesWithBadChecksumsDoNotCountEachOthersDisks` | No reason; **found a loss of data** | A clean stop had replaced the power loss. After a power loss the unsynced watermark was outdated, and a read lacked an acknowledged key in 120 of 120 runs; 0.3.1 passes 30 of 30. Fixed; `TestBadChecksumsAfterPowerLossLoseNoEntry` |
 | `TestSmallGroupReleasesAgainAfterHeldCandidates` | No reason; **open bug** | Its 200 epochs had become 240. If half of the clients report, the error after 200 is 0.305, and the limit 0.2. 0.3.1 passes |
 | `TestMergeRetainsModelOfGroupWhoseClientsASpareWins` | No reason; **open bug** | The merge withdraws no incumbent, so P6 holds, but a new device is offered the initial model (error 0.95) |
 | `TestOneRepeatingClientDoesNotSetRepeatingShare` | No reason; **open bug** | No limit of the data: 20 clients return daily, and departed ones fill the 8 tracked slots. The device rule is not involved |
