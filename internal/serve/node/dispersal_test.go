@@ -37,6 +37,10 @@ func TestUnreleasedUpdateSurvivesTheReplacementOfEveryDisk(t *testing.T) {
 		expected := c.readWorkingModel(receipt.Group)
 		for _, ids := range [][]uint64{{1, 2}, {3, 4}, {5, 1}} {
 			c.replaceDisks(ids...)
+			// A repairing node votes, but still counts as a lost disk.
+			require.WaitUntil(c, time.Minute, "the nodes have finished repairing", func() bool {
+				return !slices.ContainsFunc(ids, func(id uint64) bool { return c.getCoordinator(id).GetStatus().State != "serving" })
+			})
 		}
 		if actual := c.readWorkingModel(receipt.Group); expected[0] <= 0 || !slices.Equal(actual, expected) {
 			c.Errorf("the working model is %v, expected %v with a positive first value", actual, expected)
