@@ -26,7 +26,7 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	if target.Fold == nil {
 		keptCount, firstDiscardedVersion = index+1, version+1
 	}
-	draft, evidence := NewEditor(&e.state), fmt.Appendf(nil, `{"checkpoint_version":%d}`, version)
+	draft, evidence := NewEditor(&e.state), fmt.Appendf(nil, `{"checkpoint_version":%d,"entry":%q}`, version, target.Entry.ID)
 	draft.repointGroup(id, target.Entry, firstDiscardedVersion, target.ServedMass)
 	draft.state.Groups[id].Checkpoints = slices.Clone(checkpoints[:keptCount])
 	events := []Event{{Type: api.EventRollback, ByOperator: true, Group: id, Evidence: evidence}}

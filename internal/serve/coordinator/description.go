@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/registry"
 )
 
 // maxDescribedSettingLength bounds one value in the description of a settings event. The evidence has the whole value.
@@ -33,6 +34,7 @@ type eventEvidence struct {
 	Cause                api.EventType `json:"cause"`
 	RestoredGroup        uint64        `json:"restored_group"`
 	WithdrawingGroup     uint64        `json:"withdrawing_group"`
+	Entry                string        `json:"entry"`
 	SeparatedGroup       uint64        `json:"separated_group"`
 	CheckpointVersion    uint64        `json:"checkpoint_version"`
 	BackupVersion        uint64        `json:"backup_version"`
@@ -94,6 +96,12 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 			group, formatCount(evidence.ClientCount, "client"), formatCount(evidence.DroppedUpdateCount, "update"))
 	case api.EventRollback:
 		action = fmt.Sprintf("rolled group %s back to its model of version %d", group, evidence.CheckpointVersion)
+		// The rollback of another group can have replaced the checkpoint's entry.
+		if publisher := registry.ParseID(evidence.Entry).Group; evidence.Entry == api.InitialEntry {
+			action += ", which is the initial model"
+		} else if publisher != 0 && publisher != event.Group {
+			action += fmt.Sprintf(", which is one of group %s", getLabel(publisher))
+		}
 		if evidence.WithdrawingGroup != 0 {
 			return fmt.Sprintf("The rollback of group %s also rolled back group %s, which served one of the withdrawn models.", getLabel(evidence.WithdrawingGroup), group)
 		}
