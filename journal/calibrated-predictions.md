@@ -52,6 +52,22 @@ Only their number differs: a community has a few dialects, and hundreds of token
 These options were rejected without a run. A factor on all predictions would have to be about 0.1, and would then also exclude a late community with a prediction of 0.3.
 A threshold on the measured gain alone would merge every group of a task that learns slowly, so results with a small but significant gain never refute.
 
+## Result
+
+These are the final group counts with seed 9, which was also used for the last two steps. The new version has the registry too.
+
+| Population | 0.3.1 | Now | Mean loss, 0.3.1 | Now |
+|---|---|---|---|---|
+| Strong | 21 | 1 | 4.731 | 4.734 |
+| Long texts (before the last two steps) | 6 | 1 | 4.316 | 4.317 |
+| Small | 16 | 2 | 4.580 | 4.578 |
+| Few reporters | 6 | **4** | 4.415 | 4.413 |
+| Mixed, of 6 communities | 27 | **13** | 4.336 | 4.336 |
+| Topics (before the last two steps) | 37 | 40 | 3.789 | 3.789 |
+
+The extra groups had cost no loss; removing them saves models. Fewer than four groups beside one community are never refuted, which leaves those in bold.
+With one calibration for the task, Mixed ended with 7. In an earlier draft, Strong with seed 8 kept 9 groups, whose loss was 0.002 below that of one group.
+
 ## The other direction
 
 Results with a gain lift a refutation, but they never lower the cost below `group_cost`. On `languages-topical`, whose languages measure 2 to 4 times their predictions,
