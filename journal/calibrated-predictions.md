@@ -59,7 +59,7 @@ These are the final group counts with seed 9, which was also used for the last t
 | Population | 0.3.1 | Now | Mean loss, 0.3.1 | Now |
 |---|---|---|---|---|
 | Strong | 21 | 1 | 4.731 | 4.734 |
-| Long texts (before the last two steps) | 6 | 1 | 4.316 | 4.317 |
+| Long texts | 6 | 1 | 4.316 | 4.317 |
 | Small | 16 | 2 | 4.580 | 4.578 |
 | Few reporters | 6 | **4** | 4.415 | 4.413 |
 | Mixed, of 6 communities | 27 | **13** | 4.336 | 4.336 |
