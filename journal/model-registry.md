@@ -67,3 +67,9 @@ Six of seven planted faults fail the default property test. The seventh, an earl
 A small group's undecided trial waited until four fifths of the last day's reporters had voted, so 4 departed phones of 16 stopped releases for a day.
 Forgetting silent reporters would let a few fast false clients become a majority. Instead the trial ends, without a lower quorum, once most voters have reported again and they are more than a fifth of the reporters.
 The reproduction on three nodes now releases one round later than without departures.
+
+## P3 for clients that do not decide
+
+An independent tester (a model) saw such a client get a parent's entry, and then an earlier one as the head of a new child. Replacing the head only by a later checked entry that
+covers the client left unchecked parents and changed signatures. Now such a client always gets the latest entry of the head's group, or another group's if that does not cover it.
+With `--deploy-offers` and seed 1, on `languages` and `dialects-hard`, with all and with no clients reporting, no mean gap, worst rise or worst excess changed in the third decimal.

@@ -89,14 +89,12 @@ func NewDecidingClient(incumbent, received string) Client {
 // SelectOffer returns the entry for a client whose group has the head headID: the head if it covers the client,
 // else the covering entry with the nearest anchor, else a head without a region, else nil for the initial model.
 //
-// A client that does not decide deploys the offer untested, and may have received any entry. So it gets only a checked entry
-// that is its group's latest, or else its head. It always gets an unchecked head, unless a later checked entry of that group covers it.
+// A client that does not decide deploys the offer untested, and may have received any entry. So it gets only the latest entry
+// of a group, also in place of an inherited head. That head it always gets if it is unchecked, and another entry only if it is checked.
 func (r Registry) SelectOffer(headID ID, client Client) *Entry {
 	head := r.getEntry(headID)
-	latest := r.getEntry(r.latest[headID.Group])
-	mayHaveLatest := !client.Decides && latest.IsChecked && client.Signature != nil && latest.coversOwnClient(client.Signature)
-	if mayHaveLatest || r.isOutdated(headID, client.Received) {
-		head = latest
+	if !client.Decides || r.isOutdated(headID, client.Received) {
+		head = r.getEntry(r.latest[headID.Group])
 	}
 	isTrained := !headID.IsInitial()
 	if client.Signature == nil || isTrained && (head.coversOwnClient(client.Signature) || !client.Decides && !head.IsChecked) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func newEntry(group, version uint64, anchor ...float32) *Entry {
@@ -58,7 +57,7 @@ func TestClientThatDoesNotDecideGetsNoEarlierEntryInChild(t *testing.T) {
 	parentHead.IsChecked = false
 	r, client := newRegistry(t, childHead, parentHead), Client{Signature: []float32{10, 0}}
 	require.True(t, r.SelectOffer(parentHead.ID, client) == parentHead, "a client of the parent does not get its head")
-	require.True(xfail.Mark(t), r.SelectOffer(childHead.ID, client) != childHead, "in the child, the client gets the earlier entry")
+	require.True(t, r.SelectOffer(childHead.ID, client) != childHead, "in the child, the client gets the earlier entry")
 }
 
 func TestAnchorBetweenTwoCommunitiesSupersedesNeither(t *testing.T) {
@@ -103,10 +102,10 @@ func TestNoiseOfACentroidDoesNotUncoverItsClients(t *testing.T) {
 	}
 }
 
-func TestClientThatDoesNotDecideGetsTheParentsLatestEntryWhileThatCoversIt(t *testing.T) {
+func TestClientThatDoesNotDecideGetsTheParentsLatestEntryOrNone(t *testing.T) {
 	inherited, latest := newEntry(1, 1, 5, 5), newEntry(1, 2, 10, 0)
 	r := newRegistry(t, inherited, latest)
-	for expected, signature := range map[*Entry][]float32{latest: {10, 2}, inherited: {0, 10}} {
+	for expected, signature := range map[*Entry][]float32{latest: {10, 2}, nil: {0, 10}} {
 		actual := r.SelectOffer(inherited.ID, Client{Signature: signature})
 		require.True(t, actual == expected, "the signature %v is offered %+v, expected %+v", signature, actual, expected)
 	}
