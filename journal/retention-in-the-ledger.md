@@ -20,7 +20,7 @@ A flush, an advance or a backup is a request in the ledger, and the leader's dri
 |---|---|---|
 | How does a request reach the driver? | A ledger command | A call to the leader needs retries at each leader change, and an advance must apply once. The command costs a flush one more commit |
 | How does a follower get the client table at the seal? | Every replica commits its batch right after `Seal`, and the holder takes a snapshot there | Refusing updates between the request and the seal pauses uploads. Letting the follower propose the leader's seal makes the epoch wait for a slow node |
-| When is an attempt's record replaced? | After a failure while some node cannot store blobs | At every attempt, as the design note had it. An owner could then reuse no step, so one failed owner would repeat the work of all |
+| When is an attempt's record replaced? | After a failure while some node cannot store blobs | At every attempt, as first planned. An owner could then reuse no step, so one failed owner would repeat the work of all |
 | Where is the attempt in the stamp? | An offset in the ledger | Bits of the stamp: a restored version takes 53, and a stalled epoch exceeds 2,048 attempts in about an hour |
 | What is retained of a replaced model? | The last three catalogs | A list of model names: the names of a trial's points depend on the engine's state, which the ledger cannot read |
 | What bounds a long epoch? | The release budget stops growing at 20 s | A reserve that grows with the epoch cannot be taken back from payloads that are already acknowledged |
