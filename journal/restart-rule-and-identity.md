@@ -78,5 +78,28 @@ at 3.25 s, 1,000 took 6 s at the median and 45 s at most, in simulated time.
 ## Random schedules
 
 All 500 schedules of `TestRandomFaults` passed. Of 500 whole-node schedules (`TestSchedule`, 180 s, 13,258 faults), 497 passed. Two failed only the check `communities`:
-a small community lost its group, for an unknown reason; three reruns of one seed passed. The third hung: between `Open` and `Start`, Pebble repeated the compaction of a table
+a small community lost its group ([below](#small-groups-after-a-loss-of-the-sample)); three reruns of one seed passed. The third hung: between `Open` and `Start`, Pebble repeated the compaction of a table
 with a flipped bit, which stops a simulated clock. A store that fails before `Start` is now closed at once.
+
+### Small groups after a loss of the sample
+
+The two logs had no events, so seeds 2050 and 2124 ran again with the history saved. In all three new failures the reviewer had retired the community's group
+for "too few distinct clients", with 3 in its sample. In one of them, ten clients had sent that group updates.
+
+Crashes and replaced disks lose stored signatures, and a group then waits until the sample has three quarters of its confirmed clients. A group is often confirmed with 4,
+and three quarters of that are 3. A test needs 4, so the test that became due always failed. The wait now lasts until 4 are accounted for.
+That changes only a group with 4 or fewer confirmed clients, some of which the sample has lost or erased, so the workloads were not compared again.
+
+The bug is not new: `TestSmallGroupIsNotRetiredWhileLostSampleRefills` fails on 0.3.1 too, and uses no registry, calibration, learner or disk limit.
+The last column counts the schedules that retired, with 3 sampled clients and outside the first review's mass retirement, a group of which one community had at least 5 and 80% of the clients.
+
+| Commit | Faults | Schedules | Failed | With such a retirement |
+|---|---|---|---|---|
+| 5e94a732 | All | 55 | 3 | 23 |
+| 5e94a732 with the fix | All | 80 | 0 | 1 |
+| 823a1fb (0.3.1) | All of its own, so a seed gives another schedule | 40 | 0 | 0 |
+| 5e94a732 | `kill-leader`, `kill-minority`, `wipe`, `pause-leader`, `partition` | 30 | 0 | 5 |
+| 823a1fb | The same five | 30 | 0 | 1 |
+
+The one after the fix was mostly a part of the largest community, 5 of whose sampled clients had moved to other groups.
+Whether the bug had become more frequent since 0.3.1 was not determined, and the 500 schedules were not repeated with the fix.

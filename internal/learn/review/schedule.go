@@ -75,6 +75,8 @@ func (r *round) isRepresentative(group *grouping.Seed) bool {
 		return r.isWarm
 	}
 	required := representativeShare * float64(min(int(state.ConfirmedClients), quickTestClients, r.getCohortLimit()/4))
+	// A test with fewer than minSideClients always fails, and would retire a group whose other clients have yet to report.
+	required = max(required, float64(min(state.ConfirmedClients, minSideClients)))
 	return r.observedCount > 0 && state.CreatedAt > r.firstSeenAt || float64(len(sample.members)+sample.departureCount) >= required ||
 		r.lastSeenAt-r.firstSeenAt > memberExpiryMultiple*r.getAbsenceLimit(group)
 }

@@ -58,6 +58,23 @@ func TestConfirmedGroupWaitsForItsClientsAfterALossOfTheSample(t *testing.T) {
 	requireIntents(t, r)
 }
 
+func TestSmallGroupIsNotRetiredWhileLostSampleRefills(t *testing.T) {
+	for confirmedCount := minSideClients; confirmedCount <= 2*minSideClients; confirmedCount++ {
+		for sampledCount := 1; sampledCount <= confirmedCount; sampledCount++ {
+			g := newGenerator()
+			r := newTestRound(t, g.drawSamples(60, nil), g.drawCommunity(sampledCount, 4))
+			r.pool.GetSeed(2).GetState().ConfirmedClients = uint32(confirmedCount)
+			r.runDueTests(new(float64), r.measurePairUrgency, r.testGroup)
+			if r.isRemoved[2] {
+				t.Errorf("a group with %d of %d confirmed clients in the sample is removed; expected it to stay", sampledCount, confirmedCount)
+			}
+			if sampledCount == confirmedCount {
+				requireIntents(t, r, grouping.IntentRefit)
+			}
+		}
+	}
+}
+
 func TestSplitMovesMembersToTheChild(t *testing.T) {
 	g := newGenerator()
 	r := newTestRound(t, slices.Concat(g.drawSamples(60, nil), g.drawCommunity(30, 1)))
