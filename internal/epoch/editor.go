@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/epoch/capacity"
@@ -60,7 +61,7 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, view *ledger.View) 
 	if len(sealed.discards) > 0 {
 		e.addDiscardOutcomes()
 	} else {
-		intents, _ = splitIntents(d.reviewer.collectIntents(ctx), sealed.getModelEditLimit())
+		intents, _ = splitIntents(d.reviewer.collectIntents(ctx), sealed.getFoldLimit())
 		// A discard that was submitted during the steps waits for the next epoch.
 		operations = slices.DeleteFunc(slices.Clone(d.Ledger.GetView().Control.PendingOperations), isDiscard)
 	}
@@ -175,4 +176,25 @@ func (e *editor) encodeSeeds(ctx context.Context, stepped *engine.State) (*catal
 		e.publish.Seeds = append(e.publish.Seeds, record)
 	}
 	return batch, nil
+}
+
+// maxFoldBytes bounds the models of the merges and retirements of one epoch, each of which mixes two candidates on the leader.
+// The dozens of merges of a new task would otherwise stall one epoch. A split only shares its parent's vectors.
+const maxFoldBytes = 128 << 20
+
+// getFoldLimit returns how many merges and retirements of the reviewer the epoch carries out.
+func (e *sealedEpoch) getFoldLimit() int {
+	return max(1, maxFoldBytes/(4*e.state.Layout.ParameterCount))
+}
+
+// splitIntents cuts intents before the first merge or retirement that would exceed foldLimit.
+func splitIntents(intents []grouping.Intent, foldLimit int) (current, later []grouping.Intent) {
+	for index, intent := range intents {
+		if intent.Type == api.EventMerge || intent.Type == api.EventRetire {
+			if foldLimit--; foldLimit < 0 {
+				return intents[:index], intents[index:]
+			}
+		}
+	}
+	return intents, nil
 }

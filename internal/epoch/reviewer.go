@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/review"
@@ -60,7 +59,7 @@ func newBackgroundReviewer(getGroupLimits func(*catalog.State) (int, int)) *back
 
 // startReview takes the samples of an epoch that was just published, and starts a review unless one is running or has intents left.
 func (b *backgroundReviewer) startReview(state *catalog.State, published *sealedEpoch, samples []*epochpb.Sample) error {
-	_, b.intents = splitIntents(b.intents, published.getModelEditLimit())
+	_, b.intents = splitIntents(b.intents, published.getFoldLimit())
 	if err := b.queueSamples(published, samples); err != nil || b.result != nil || len(b.intents) > 0 {
 		return err
 	}
@@ -95,7 +94,7 @@ func (b *backgroundReviewer) reviewInBackground(state *catalog.State) {
 			return
 		}
 		maxAddedCount, maxKeptCount := b.getGroupLimits(state)
-		intents := retireExcessGroups(state.State, maxKeptCount)
+		intents := retireExcessGroup(state.State, maxKeptCount)
 		if len(intents) == 0 {
 			b.reviewer.CheckFold = state.CheckFold
 			b.reviewer.ClientCount, b.reviewer.UpdateCount = state.View.Counters.CountActiveClients(), state.View.Counters.Applied
@@ -103,24 +102,6 @@ func (b *backgroundReviewer) reviewInBackground(state *catalog.State) {
 		}
 		result <- intents
 	})
-}
-
-// getModelEditLimit returns how many merges, splits and retirements the epoch carries out. Each writes about as much as
-// a release, and all of it from the leader, so the dozens of merges of a new task would otherwise stall one epoch.
-func (e *sealedEpoch) getModelEditLimit() int {
-	return e.state.CountMaxReleases(catalog.ConvertToSeconds(e.view.Control.Sealed.ElapsedMilliseconds))
-}
-
-// splitIntents cuts intents before the first one that would exceed modelEditLimit.
-func splitIntents(intents []grouping.Intent, modelEditLimit int) (current, later []grouping.Intent) {
-	for index, intent := range intents {
-		if intent.Type == api.EventMerge || intent.Type == api.EventSplit || intent.Type == api.EventRetire {
-			if modelEditLimit--; modelEditLimit < 0 {
-				return intents[:index], intents[index:]
-			}
-		}
-	}
-	return intents, nil
 }
 
 // getSampleLimit returns the number of signatures that fill maxQueuedSampleBytes.

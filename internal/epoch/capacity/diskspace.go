@@ -10,7 +10,11 @@ import (
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
-const unknownDiskBytes = math.MinInt64
+const (
+	unknownDiskBytes = math.MinInt64
+	// A task fits while its reserve leaves 1/minPayloadDivisor of the free space.
+	minPayloadDivisor = 8
+)
 
 // ReadDiskBytes asks the voters for their space, and returns Plan.DiskBytes.
 func (m *Monitor) ReadDiskBytes(ctx context.Context) (int64, error) {
@@ -53,8 +57,11 @@ func (m *Monitor) GetGroupLimits(ctx context.Context, state *catalog.State) (max
 // measureExclusiveBytes returns Report.ExclusiveDiskBytes.
 func (m *Monitor) measureExclusiveBytes() int64 {
 	state, space, ledgerBytes := m.Catalog.GetLoaded(), m.Payloads.GetSpace(), m.Reserve.disk.sumLedgerBytes()
-	if state == nil || space.TotalBytes == 0 ||
-		space.AvailableBytes+space.FileBytes-ledgerBytes >= plannedEpochCount*state.GetFootprint().BoundEpochBytes(len(state.Groups), math.MaxInt) {
+	if state == nil || space.TotalBytes == 0 {
+		return 0
+	}
+	freeBytes := space.AvailableBytes + space.FileBytes + m.Blobs.GetSpace().GarbageBytes - ledgerBytes
+	if freeBytes-freeBytes/minPayloadDivisor >= reservedEpochCount*state.GetFootprint().BoundEpochBytes(len(state.Groups), math.MaxInt) {
 		return 0
 	}
 	return max(1, space.TotalBytes-ledgerBytes)

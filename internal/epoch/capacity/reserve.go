@@ -18,6 +18,8 @@ const (
 	baseReserveBytes = consensus.MaxLogBytes + (48+32)<<20
 	// A compaction or a snapshot of the ledger writes a second copy of the client table.
 	clientRecordBytes = 100
+	// reservedEpochCount covers the sealed epoch and the open one.
+	reservedEpochCount = 2
 )
 
 // Disk is the file system that the tasks of a node share. The zero value is valid.

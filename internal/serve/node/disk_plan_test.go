@@ -11,6 +11,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -160,6 +161,11 @@ func TestTaskWithTooManyGroupsAcceptsUpdatesAndShrinks(t *testing.T) {
 		reservedBytes, availableBytes := coordinator.Capacity.Reserve.ReserveForPayloads(2*groupCount), coordinator.Payloads.GetSpace().AvailableBytes
 		require.True(c, reservedBytes < availableBytes, "%d groups need a reserve of %d bytes, and %d are free", status.GroupCount, reservedBytes, availableBytes)
 		require.True(c, status.GroupCount > *status.DiskGroupLimit, "%d groups remain, although they had room", status.GroupCount)
+		// The reports of the disks lag by a few epochs, each of which retires one group. Payloads get an eighth of the space.
+		excessCount := status.GroupCount + 2*ledger.RetainedVersionCount
+		excessBytes := 2 * coordinator.Catalog.GetLoaded().GetFootprint().BoundEpochBytes(excessCount, excessCount)
+		require.True(c, excessBytes > (availableBytes-coordinator.Capacity.Reserve.GetLedgerBytes())*7/8,
+			"%d groups remain, although %d had room", status.GroupCount, excessCount)
 		require.True(c, status.AppliedUpdateCount == 1, "%d updates are applied, expected 1", status.AppliedUpdateCount)
 	})
 }

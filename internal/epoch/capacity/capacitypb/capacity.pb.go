@@ -33,7 +33,7 @@ type Report struct {
 	LastAttempt *SuccessfulAttempt `protobuf:"bytes,5,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
 	// The size that the task's files may reach, beside the ledger and the plans of the other tasks.
 	DiskBytes int64 `protobuf:"varint,6,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	// 0 unless the task lacks the space for three epochs: the size that its files could reach if the disk held nothing else but the ledger.
+	// 0 unless the task lacks the space for its reserve: the size that its files could reach if the disk held nothing else but the ledger.
 	ExclusiveDiskBytes int64 `protobuf:"varint,7,opt,name=exclusive_disk_bytes,json=exclusiveDiskBytes,proto3" json:"exclusive_disk_bytes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
