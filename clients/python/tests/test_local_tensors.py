@@ -142,11 +142,11 @@ def test_diverged_local_tensor_is_not_stored_without_held_out_data(client):
     assert client.load_local_tensors()["personal"].tolist() == [1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue of README.md")
 def test_diverged_local_tensor_is_not_stored_without_any_loss(client):
     learner = PersonalLearner(1e6)
     learner.held_out_target = None
-    acfl.run_round(client, learner, LOCAL_NAMES)
+    with pytest.raises(ValueError, match="local_tensors needs a loss"):
+        acfl.run_round(client, learner, LOCAL_NAMES)
     assert client.load_local_tensors()["personal"].tolist() == [1, 1]
 
 
@@ -154,7 +154,6 @@ def test_diverged_local_tensor_is_not_stored_without_any_loss(client):
 def test_stored_mask_is_kept(client, mask):
     client.save_local_tensors({"personal": np.array([5, mask], np.float32)})
     learner = PersonalLearner(1)
-    learner.held_out_target = None
     acfl.run_round(client, learner, LOCAL_NAMES)
     assert client.load_local_tensors()["personal"].tolist() == [6, mask]
 

@@ -98,11 +98,15 @@ def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str])
         if not _refresh_settings(client, settings_version):
             raise
         signature, has_held_out_data = prepare_check_in()
+    is_deciding = has_held_out_data or compute_loss(evaluate_all_data, initial_model) is not None
+    if local_names and signature is not None and not is_deciding:
+        raise ValueError(
+            "local_tensors needs a loss to detect a diverged training, but the learner's "
+            "evaluate_all_data returned None on a device that has data"
+        )
     # The cluster delays its releases for the reports of the devices that offer to evaluate.
     assignment = client.check_in(
-        signature,
-        evaluate_model if has_held_out_data else None,
-        is_deciding=has_held_out_data or compute_loss(evaluate_all_data, initial_model) is not None,
+        signature, evaluate_model if has_held_out_data else None, is_deciding=is_deciding
     )
     selection = Selection(client, assignment, evaluate_all_data, local.values)
     stored_model: Parameters | None = None
