@@ -14,6 +14,7 @@ import (
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
@@ -232,6 +233,28 @@ func TestRoundedSnapshotIsNearTheFormerModel(t *testing.T) {
 		isNear := func(left, right float32) bool { return math.Abs(float64(left-right)) < 1e-4 }
 		if slices.Equal(snapshot, expected) || !slices.EqualFunc(snapshot, expected, isNear) {
 			t.Errorf("the snapshot starts with %v, expected a rounded form of %v", snapshot[:2], expected[:2])
+		}
+	})
+}
+
+func TestEntryKeepsItsETagThroughRollback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLargeModelCluster(t)
+		var group uint64
+		etags := map[registry.ID]string{}
+		recordETag := func() (registry.ID, string) {
+			model := require.Value(c.getCoordinator(1).GetGroupModel(c.ctx, group, api.EncodingF32))
+			return c.getCoordinator(1).Catalog.GetLoaded().Groups[group].Head.ID, model.ETag
+		}
+		for range 4 {
+			group = c.releaseModel()
+			id, etag := recordETag()
+			etags[id] = etag
+		}
+		checkpoints := c.archiveCheckpoints(group)
+		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: checkpoints[len(checkpoints)-2].Version})
+		if id, etag := recordETag(); etag != etags[id] {
+			t.Errorf("the entry %v has the ETag %s after the rollback, expected %s", id, etag, etags[id])
 		}
 	})
 }

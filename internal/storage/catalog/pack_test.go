@@ -11,6 +11,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/migration/replay"
 	"github.com/acfl/acfl/internal/storage/blob"
@@ -31,7 +32,8 @@ func TestOnlyLargeModelsArePackedBeforeTheirFirstRequest(t *testing.T) {
 			digest := require.Value(batch.AddVector(parameters))
 			require.NoError(t, s.Replicate(t.Context(), &batch, 0, c.Voters))
 			definition := require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": parameters}}))
-			state := &State{State: &engine.State{}, Task: require.Value(task.Parse(definition)), View: &ledger.View{
+			groups := map[uint64]*engine.Group{1: {Head: &registry.Entry{Model: blobVector{store: s, digest: digest}}}}
+			state := &State{State: &engine.State{Groups: groups}, Task: require.Value(task.Parse(definition)), View: &ledger.View{
 				Control: &ledgerpb.Control{Task: &ledgerpb.Task{}}, Catalog: &ledgerpb.Catalog{Seeds: []*ledgerpb.Seed{{Id: 1, ServedModel: digest}, {Id: 2, Spare: true}}},
 			}}
 			s.latest.Store(state)

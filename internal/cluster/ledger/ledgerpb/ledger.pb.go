@@ -3356,11 +3356,13 @@ type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *EntryID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A blob digest, or empty.
-	Region        []byte  `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	SquaredNorm   float64 `protobuf:"fixed64,3,opt,name=squared_norm,json=squaredNorm,proto3" json:"squared_norm,omitempty"`
-	Noisy         bool    `protobuf:"varint,4,opt,name=noisy,proto3" json:"noisy,omitempty"`
-	Mass          float64 `protobuf:"fixed64,5,opt,name=mass,proto3" json:"mass,omitempty"`
-	Checked       bool    `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`
+	Region      []byte  `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	SquaredNorm float64 `protobuf:"fixed64,3,opt,name=squared_norm,json=squaredNorm,proto3" json:"squared_norm,omitempty"`
+	Noisy       bool    `protobuf:"varint,4,opt,name=noisy,proto3" json:"noisy,omitempty"`
+	Mass        float64 `protobuf:"fixed64,5,opt,name=mass,proto3" json:"mass,omitempty"`
+	Checked     bool    `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`
+	// The digest by which clients name the model, if an archived copy has replaced that blob.
+	OriginalModel []byte `protobuf:"bytes,7,opt,name=original_model,json=originalModel,proto3" json:"original_model,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3435,6 +3437,13 @@ func (x *Entry) GetChecked() bool {
 		return x.Checked
 	}
 	return false
+}
+
+func (x *Entry) GetOriginalModel() []byte {
+	if x != nil {
+		return x.OriginalModel
+	}
+	return nil
 }
 
 type EntryID struct {
@@ -4330,14 +4339,15 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14removed_update_count\x18  \x01(\x04R\x12removedUpdateCount\x12&\n" +
 	"\x04head\x18Z \x01(\v2\x12.acfl.ledger.EntryR\x04head\x12?\n" +
 	"\x0eformer_entries\x18[ \x03(\v2\x18.acfl.ledger.FormerEntryR\rformerEntries\x129\n" +
-	"\vwithdrawals\x18\\ \x03(\v2\x17.acfl.ledger.WithdrawalR\vwithdrawals\"\xac\x01\n" +
+	"\vwithdrawals\x18\\ \x03(\v2\x17.acfl.ledger.WithdrawalR\vwithdrawals\"\xd3\x01\n" +
 	"\x05Entry\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.acfl.ledger.EntryIDR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\fR\x06region\x12!\n" +
 	"\fsquared_norm\x18\x03 \x01(\x01R\vsquaredNorm\x12\x14\n" +
 	"\x05noisy\x18\x04 \x01(\bR\x05noisy\x12\x12\n" +
 	"\x04mass\x18\x05 \x01(\x01R\x04mass\x12\x18\n" +
-	"\achecked\x18\x06 \x01(\bR\achecked\"O\n" +
+	"\achecked\x18\x06 \x01(\bR\achecked\x12%\n" +
+	"\x0eoriginal_model\x18\a \x01(\fR\roriginalModel\"O\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
