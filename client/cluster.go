@@ -60,6 +60,10 @@ type Options struct {
 	// check-in. It is off because a shared Model must never be modified. Set it in a process that runs thousands of
 	// Clients. See journal/client-failover.md.
 	ShareModels bool
+	// DiscardModels leaves each downloaded model undecoded, so its Parameters are nil, and its base is not downloaded.
+	// That saves a model's memory and decoding time for each release. It is off because such a client cannot train.
+	// Set it in a load generator that uploads an EncodedDelta. See journal/target-load.md.
+	DiscardModels bool
 
 	// AttemptTimeout bounds the time for which a request transfers no bytes. Dead, paused and partitioned
 	// nodes are detected by probes, within about a second.
@@ -74,14 +78,14 @@ type Options struct {
 // Cluster holds what its Clients share: connections, node health, the task, and decoded models.
 // It is safe for concurrent use.
 type Cluster struct {
-	sender                      *sender
-	token                       TokenFunc
-	downloadEncoding            api.Encoding
-	uploadDType, signatureDType tensor.DType
-	packsUploads                bool
-	sharesModels, usesModelURLs bool
-	cacheDirectory              string
-	cacheFileMutex              sync.Mutex
+	sender                       *sender
+	token                        TokenFunc
+	downloadEncoding             api.Encoding
+	uploadDType, signatureDType  tensor.DType
+	packsUploads, discardsModels bool
+	sharesModels, usesModelURLs  bool
+	cacheDirectory               string
+	cacheFileMutex               sync.Mutex
 
 	task        atomic.Pointer[api.Task]
 	taskRefresh *semaphore.Weighted
@@ -112,6 +116,7 @@ func Connect(ctx context.Context, options Options) (*Cluster, error) {
 		sender:         sender,
 		token:          options.Token,
 		sharesModels:   options.ShareModels,
+		discardsModels: options.DiscardModels,
 		usesModelURLs:  options.UseModelURLs,
 		cacheDirectory: options.CacheDirectory,
 		taskRefresh:    semaphore.NewWeighted(1),

@@ -136,6 +136,9 @@ func (c *Cluster) computeMaxModelBytes() int64 {
 }
 
 func (c *Client) decodeModel(ctx context.Context, group uint64, body []byte) (model *Model, err error) {
+	if c.cluster.discardsModels {
+		return &Model{}, nil
+	}
 	if c.cluster.downloadEncoding == api.EncodingPacked {
 		model, err = c.decodePackedModel(ctx, group, body)
 	} else {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,13 +28,20 @@ const (
 	benchMemoryLimit = 3 << 30
 )
 
+// keyboardDefaults are the flags that --keyboard sets, unless the command line does.
+var keyboardDefaults = []string{
+	"--parameters=6400000", "--groups=240", "--clients=20000000", "--delta-bits=1", "--fetch-only-share=0.08",
+	"--first-share=0.001", "--keep-bases=true", "--connections=new",
+}
+
 type benchFlags struct {
-	cluster                 clusterFlags
-	options                 bench.Options
-	encoding                api.Encoding
-	warmUp, duration, drain time.Duration
-	startUnixSeconds        int64
-	reportFile              string
+	cluster                                 clusterFlags
+	options                                 bench.Options
+	encoding                                api.Encoding
+	warmUp, duration, drain, censusInterval time.Duration
+	startUnixSeconds                        int64
+	reportFile, historyFile                 string
+	isKeyboard                              bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -51,11 +59,10 @@ unless a check fails. docs/benchmark.md defines the load, the checks and the rep
   acfl bench merge 0.json 1.json 2.json 3.json --report report.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := cmp.Or(f.completeOptions(), checkReportDirectory(f.reportFile)); err != nil {
+			if err := cmp.Or(f.completeOptions(command), checkReportDirectory(f.reportFile), f.loadHistory()); err != nil {
 				return err
 			}
-			f.options.Progress = command.ErrOrStderr()
-			report, err := f.runBenchmark(command.Context())
+			report, err := runOnCluster(command, &f, bench.Run)
 			if report == nil {
 				return err
 			}
@@ -63,7 +70,7 @@ unless a check fails. docs/benchmark.md defines the load, the checks and the rep
 		},
 	}
 	f.registerFlags(command)
-	command.AddCommand(newBenchMergeCommand())
+	command.AddCommand(newBenchMergeCommand(), newBenchAgeCommand())
 	return command
 }
 
@@ -71,7 +78,17 @@ func (f *benchFlags) registerFlags(command *cobra.Command) {
 	f.cluster.registerFlags(command, 3)
 	flags, config := command.Flags(), &f.options.Config
 	flags.StringVar(&f.reportFile, "report", "", "`file` for the JSON report")
-	flags.Float64Var(&config.Rate, "rate", 667, "check-ins a second, of all shards together")
+	flags.Float64Var(&config.Rate, "rate", 667, "check-ins a second that upload, of all shards together")
+	flags.BoolVar(&f.isKeyboard, "keyboard", false, "default to the load of a keyboard's fleet: "+strings.Join(keyboardDefaults, " ")+" and a --checkin-rate of 3 times --rate")
+	flags.Float64Var(&config.CheckInRate, "checkin-rate", 0, "all check-ins a second; those beyond the ones that download get no model")
+	flags.BoolVar(&config.IsPaced, "paced", false, "train exactly the check-ins that the cluster invites, instead of --rate")
+	flags.Float64Var(&config.FetchOnlyShare, "fetch-only-share", 0, "share of the downloads that are followed by no upload")
+	flags.Float64Var(&config.FirstShare, "first-share", 0, "share of the uploads from new installations, which download the reference")
+	flags.Float64Var(&config.StaleShare, "stale-share", 0.2, "share of the uploads that are 1 to 6 hours stale, with --history")
+	flags.Float64Var(&config.DeltaBits, "delta-bits", 0, "use a keyboard's model, whose packed deltas take this many bits a parameter, and decode no download")
+	flags.IntVar(&config.ActiveGroupCount, "active-groups", 0, "number of hidden groups that get load (default: all)")
+	flags.StringVar(&f.historyFile, "history", "", "`file` that 'acfl bench age' writes, with the bases and tickets that phones hold")
+	flags.DurationVar(&f.censusInterval, "census-interval", 0, "time between counts of the recovered communities (default: none)")
 	flags.DurationVar(&f.duration, "duration", 30*time.Second, "measured time, after the warm-up")
 	flags.DurationVar(&f.warmUp, "warm-up", 5*time.Second, "time under load before the measurement")
 	flags.DurationVar(&f.drain, "drain", time.Minute, "longest wait for outstanding uploads at the end")
@@ -98,13 +115,22 @@ func (f *benchFlags) registerFlags(command *cobra.Command) {
 }
 
 // completeOptions fills in defaults and validates the flags, before any cluster is started.
-func (f *benchFlags) completeOptions() error {
+func (f *benchFlags) completeOptions(command *cobra.Command) error {
 	config := &f.options.Config
-	if f.warmUp%time.Second != 0 || f.duration%time.Second != 0 || f.drain%time.Second != 0 {
-		return errors.New("--warm-up, --duration and --drain must be whole seconds")
+	if f.isKeyboard {
+		for _, flag := range append(keyboardDefaults, fmt.Sprint("--checkin-rate=", 3*config.Rate)) {
+			if name, value, _ := strings.Cut(flag[2:], "="); !command.Flags().Changed(name) {
+				if err := command.Flags().Set(name, value); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if f.warmUp%time.Second != 0 || f.duration%time.Second != 0 || f.drain%time.Second != 0 || f.censusInterval%time.Second != 0 {
+		return errors.New("--warm-up, --duration, --drain and --census-interval must be whole seconds")
 	}
 	config.WarmUpSeconds, config.DurationSeconds, config.DrainSeconds = int(f.warmUp.Seconds()), int(f.duration.Seconds()), int(f.drain.Seconds())
-	config.MaxInFlight = cmp.Or(config.MaxInFlight, bench.GetDefaultMaxInFlight(config.ParameterCount))
+	config.CensusIntervalSeconds = int(f.censusInterval.Seconds())
 	encodings, err := client.Options{
 		Encoding: f.encoding, UploadEncoding: config.UploadEncoding, DownloadEncoding: config.DownloadEncoding, SignatureEncoding: config.SignatureEncoding,
 	}.ResolveEncodings(config.ParameterCount)
@@ -112,6 +138,7 @@ func (f *benchFlags) completeOptions() error {
 		return err
 	}
 	config.UploadEncoding, config.DownloadEncoding, config.SignatureEncoding = encodings.UploadEncoding, encodings.DownloadEncoding, encodings.SignatureEncoding
+	config.MaxInFlight = cmp.Or(config.MaxInFlight, config.ComputeDefaultMaxInFlight())
 	if f.startUnixSeconds != 0 {
 		f.options.StartTime = time.Unix(f.startUnixSeconds, 0)
 	} else if config.ShardCount > 1 {
@@ -120,8 +147,29 @@ func (f *benchFlags) completeOptions() error {
 	return config.Validate()
 }
 
-func (f *benchFlags) runBenchmark(ctx context.Context) (*bench.Report, error) {
-	target, err := f.cluster.openTarget(ctx, nil)
+func (f *benchFlags) loadHistory() error {
+	if f.historyFile == "" {
+		return nil
+	}
+	return readJSONFile(f.historyFile, &f.options.History)
+}
+
+func readJSONFile(path string, destination any) error {
+	content, err := textfile.Read(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, destination); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// runOnCluster calls run with the options for the selected cluster.
+func runOnCluster[Result any](
+	command *cobra.Command, f *benchFlags, run func(context.Context, bench.Options) (*Result, error),
+) (*Result, error) {
+	target, err := f.cluster.openTarget(command.Context(), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -130,8 +178,36 @@ func (f *benchFlags) runBenchmark(ctx context.Context) (*bench.Report, error) {
 		debug.SetMemoryLimit(benchMemoryLimit)
 	}
 	f.options.Endpoints, f.options.Credentials = target.Endpoints, target.Credentials
-	report, err := bench.Run(ctx, f.options)
-	return report, errors.Join(err, target.Close())
+	f.options.Progress = command.ErrOrStderr()
+	result, err := run(command.Context(), f.options)
+	return result, errors.Join(err, target.Close())
+}
+
+func newBenchAgeCommand() *cobra.Command {
+	var f benchFlags
+	command := &cobra.Command{
+		Use:   "age",
+		Short: "Give the benchmark's task all its groups, and nine days of history",
+		Long: `Give the benchmark's task all its groups, and nine days of history.
+
+It takes the flags of the later run, and writes the file of --history. It advances the task time,
+so never use it on a production cluster. grouping.initial_seeds must be at least --groups.`,
+		Example: "  acfl bench age --operator-dir D --keyboard --history history.json",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := cmp.Or(f.completeOptions(command), checkReportDirectory(f.historyFile)); err != nil {
+				return err
+			}
+			history, err := runOnCluster(command, &f, bench.Age)
+			if err != nil {
+				return err
+			}
+			return writeReport(f.historyFile, history)
+		},
+	}
+	f.registerFlags(command)
+	command.MarkFlagsOneRequired("history")
+	return command
 }
 
 func newBenchMergeCommand() *cobra.Command {
@@ -143,13 +219,9 @@ func newBenchMergeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, paths []string) error {
 			reports := make([]*bench.Report, len(paths))
 			for i, path := range paths {
-				content, err := textfile.Read(path)
-				if err != nil {
-					return err
-				}
 				reports[i] = &bench.Report{}
-				if err := json.Unmarshal(content, reports[i]); err != nil {
-					return fmt.Errorf("%s: %w", path, err)
+				if err := readJSONFile(path, reports[i]); err != nil {
+					return err
 				}
 			}
 			merged, err := bench.MergeReports(reports)

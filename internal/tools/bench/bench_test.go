@@ -262,7 +262,7 @@ func TestWorkloadHasSkewedClientsAndSeparableZipfGroups(t *testing.T) {
 		if drawClient(1000) < 200 {
 			busyCount++
 		}
-		signature, group := w.drawSignature(index)
+		signature, group := w.drawSignature(w.getPhone(index)), w.getPhone(index).community
 		groupSizes[group]++
 		for other, centroid := range w.centroids {
 			if tensor.SquaredDistance(signature, centroid) < tensor.SquaredDistance(signature, w.centroids[group]) {

@@ -3,8 +3,11 @@
 package bench
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/acfl/acfl/api"
@@ -34,10 +37,28 @@ const (
 
 // Config describes the load of all shards together, so every shard has the same one.
 type Config struct {
-	// Rate is the mean number of check-ins a second. Arrivals are a Poisson process.
+	// Rate is the mean number of check-ins a second that upload. Arrivals are a Poisson process.
 	Rate            float64 `json:"rate"`
 	WarmUpSeconds   int     `json:"warm_up_s"`
 	DurationSeconds int     `json:"duration_s"`
+
+	// CheckInRate, if it exceeds the rate of the check-ins that download a model, adds check-ins without one.
+	CheckInRate float64 `json:"checkin_rate,omitempty"`
+	// IsPaced lets the cluster decide which check-ins train, instead of Rate.
+	IsPaced bool `json:"paced,omitempty"`
+	// FetchOnlyShare of the check-ins that download a model never upload. They are in addition to Rate.
+	FetchOnlyShare float64 `json:"fetch_only_share,omitempty"`
+	// FirstShare of the uploads come from a new installation, which downloads the reference and a whole model.
+	FirstShare float64 `json:"first_share,omitempty"`
+	// StaleShare of the uploads have a ticket of Options.History, if that is set.
+	StaleShare float64 `json:"stale_share,omitempty"`
+	// DeltaBits, unless it is 0, selects a keyboard's model, whose packed deltas take that many bits for each parameter.
+	// Its clients ask for an invitation first, apply the device rule, and decode no model.
+	DeltaBits float64 `json:"delta_bits,omitempty"`
+	// ActiveGroupCount, unless it is 0, limits the load to the largest hidden groups.
+	ActiveGroupCount int `json:"active_group_count,omitempty"`
+	// CensusIntervalSeconds, unless it is 0, is the time between two counts of the recovered communities.
+	CensusIntervalSeconds int `json:"census_interval_s,omitempty"`
 
 	ClientCount    int `json:"client_count"`
 	GroupCount     int `json:"group_count"`
@@ -73,8 +94,23 @@ func (c Config) Validate() error {
 	if !(c.Rate > 0 && c.Rate <= maxRate) {
 		return fmt.Errorf("rate %v is outside (0, %d]", c.Rate, maxRate)
 	}
-	if !(c.LargestGroupShare >= 0 && c.LargestGroupShare < 1) {
-		return fmt.Errorf("largest group share %v is outside [0, 1)", c.LargestGroupShare)
+	if !(c.CheckInRate >= 0 && c.CheckInRate <= maxRate) {
+		return fmt.Errorf("check-in rate %v is outside [0, %d]", c.CheckInRate, maxRate)
+	}
+	for _, share := range []struct {
+		name  string
+		value float64
+	}{{"largest group", c.LargestGroupShare}, {"fetch-only", c.FetchOnlyShare}, {"first", c.FirstShare}, {"stale", c.StaleShare}} {
+		if !(share.value >= 0 && share.value < 1) {
+			return fmt.Errorf("%s share %v is outside [0, 1)", share.name, share.value)
+		}
+	}
+	if c.DeltaBits == 0 && (c.CheckInRate > 0 || c.IsPaced || c.CensusIntervalSeconds > 0) {
+		return errors.New("a check-in rate, pacing and a census interval require delta bits above 0")
+	}
+	if c.DeltaBits != 0 && !(c.DeltaBits >= minDeltaBits && c.DeltaBits <= maxDeltaBits && c.ParameterCount >= minKeyboardParameterCount) {
+		return fmt.Errorf("delta bits %v must be in [%v, %v], and parameter count %d at least %d",
+			c.DeltaBits, minDeltaBits, maxDeltaBits, c.ParameterCount, minKeyboardParameterCount)
 	}
 	for _, field := range []struct {
 		name                    string
@@ -86,6 +122,8 @@ func (c Config) Validate() error {
 		{"shard count", c.ShardCount, 1, 1000},
 		{"client count", c.ClientCount, busyClientDivisor * c.ShardCount, maxClientCount},
 		{"group count", c.GroupCount, 1, maxGroupCount},
+		{"active group count", c.ActiveGroupCount, 0, c.GroupCount},
+		{"census interval seconds", c.CensusIntervalSeconds, 0, maxRunSeconds},
 		{"parameter count", c.ParameterCount, 1, task.MaxParameterCount},
 		{"signature size", c.SignatureSize, 1, task.MaxSignatureSize},
 		{"max in flight", c.MaxInFlight, 1, math.MaxInt32},
@@ -103,8 +141,29 @@ func (c Config) Validate() error {
 	return nil
 }
 
-// GetDefaultMaxInFlight returns a MaxInFlight that keeps the bodies in flight under about 1 GiB.
-func GetDefaultMaxInFlight(parameterCount int) int {
+// ComputeDefaultMaxInFlight returns a MaxInFlight that keeps the bodies in flight under about 1 GiB.
+func (c Config) ComputeDefaultMaxInFlight() int {
 	const budgetBytes, maxCount = 1 << 30, 4096
-	return min(maxCount, budgetBytes/(8*max(parameterCount, 1)))
+	bytesPerParameter := 8.0
+	if c.DeltaBits > 0 && c.UploadEncoding == api.EncodingPacked {
+		bytesPerParameter = c.DeltaBits / 8
+	}
+	return min(maxCount, int(budgetBytes/(bytesPerParameter*float64(max(c.ParameterCount, 1)))))
+}
+
+func (c Config) countActiveGroups() int { return cmp.Or(c.ActiveGroupCount, c.GroupCount) }
+
+func (c Config) computeDownloadRate() float64 { return c.Rate / (1 - c.FetchOnlyShare) }
+
+func (c Config) computeArrivalRate() float64 { return max(c.CheckInRate, c.computeDownloadRate()) }
+
+func (c Config) drawKind() arrivalKind {
+	switch rate := rand.Float64() * c.computeArrivalRate(); {
+	case c.IsPaced:
+	case rate <= c.Rate:
+		return kindUpload
+	case rate <= c.computeDownloadRate():
+		return kindFetchOnly
+	}
+	return kindWithoutModel
 }

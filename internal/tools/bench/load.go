@@ -1,16 +1,16 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unique"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/base/syncutil"
 )
@@ -21,16 +21,27 @@ const (
 	downloadTimeout = 10 * time.Second
 	// maxDrawCount bounds the search for a client that has no check-in in flight.
 	maxDrawCount = 32
-	exampleCount = 100
 )
 
-// clientState is what the verification knows about one client. The check-in that set isBusy owns it.
-type clientState struct {
-	isBusy       atomic.Bool
-	lastSequence uint64
-	versionFloor uint64
-	// baseName is the zero value unless Config.KeepsBases is set and the client has checked in.
-	baseName unique.Handle[string]
+// arrivalKind says how much of the protocol an arrival runs.
+type arrivalKind int
+
+const (
+	kindUpload arrivalKind = iota
+	kindFetchOnly
+	kindWithoutModel
+)
+
+// arrival is one check-in of the load.
+type arrival struct {
+	phone
+	kind  arrivalKind
+	state *clientState
+	times timeline
+	// staleTicket, unless it is empty, replaces the check-in's ticket in the upload.
+	staleTicket string
+	// hasBase is set if the client held a base when it arrived, and isFirst if it is a new installation.
+	hasBase, isFirst bool
 }
 
 // generateLoad returns once every check-in has ended, or has been cancelled by the drain timeout.
@@ -41,46 +52,67 @@ func (s *shard) generateLoad(ctx context.Context) {
 	defer cancel()
 	var checkIns sync.WaitGroup
 	defer checkIns.Wait()
-	meanGap := float64(time.Second) * float64(config.ShardCount) / config.Rate
+	meanGap := float64(time.Second) * float64(config.ShardCount) / config.computeArrivalRate()
 	for due := startTime; ; {
 		due = due.Add(time.Duration(min(rand.ExpFloat64()*meanGap, float64(endTime.Sub(startTime)))))
 		if !due.Before(endTime) || !syncutil.Sleep(ctx, time.Until(due)) {
 			return
 		}
-		index, found := s.reserveClient()
-		if !found {
-			s.recorder.recordCounts(due, Counts{OfferedCount: 1, DroppedCount: 1})
+		a := &arrival{kind: config.drawKind(), times: timeline{due: due}}
+		s.recorder.recordOutcome(a, Counts{OfferedCount: 1})
+		if s.getInFlightCount(a.kind).Load() >= int64(config.MaxInFlight) || !s.reserveClient(a) {
+			s.recorder.recordOutcome(a, Counts{DroppedCount: 1})
 			continue
 		}
-		s.recorder.recordCounts(due, Counts{OfferedCount: 1})
-		times := timeline{due: due}
+		s.getInFlightCount(a.kind).Add(1)
 		checkIns.Go(func() {
-			s.runCheckIn(ctx, index, times)
-			s.clients[index].isBusy.Store(false)
-			s.inFlightCount.Add(-1)
+			s.runCheckIn(ctx, a)
+			a.state.isBusy.Store(false)
+			s.getInFlightCount(a.kind).Add(-1)
 		})
 	}
 }
 
-func (s *shard) reserveClient() (index int, found bool) {
-	if s.inFlightCount.Load() >= int64(s.Config.MaxInFlight) {
-		return 0, false
+// getInFlightCount separates the check-ins without a model, which hold no large body and must not displace the others.
+func (s *shard) getInFlightCount(kind arrivalKind) *atomic.Int64 {
+	if kind == kindWithoutModel {
+		return &s.inFlightWithoutModelCount
 	}
-	for range maxDrawCount {
-		if index = s.selectClient(); s.clients[index].isBusy.CompareAndSwap(false, true) {
-			s.inFlightCount.Add(1)
-			return index, true
-		}
-	}
-	return 0, false
+	return &s.inFlightCount
 }
 
-func (s *shard) selectClient() int {
-	if s.Config.PrivacyWindowSeconds == 0 {
-		return drawClient(len(s.clients))
+// reserveClient gives a to a client that has no check-in in flight.
+func (s *shard) reserveClient(a *arrival) (found bool) {
+	for range maxDrawCount {
+		a.phone, a.staleTicket = s.selectPhone(a.kind)
+		if a.state = s.clients[a.traitSeed]; a.state == nil {
+			a.state = &clientState{}
+			s.clients[a.traitSeed] = a.state
+		}
+		if a.state.isBusy.CompareAndSwap(false, true) {
+			if a.state.checkInCount++; a.state.checkInCount == 2 {
+				s.panel.addPhone(a.phone)
+			}
+			return true
+		}
 	}
-	s.lastClientIndex = (s.lastClientIndex + 1) % len(s.clients)
-	return s.lastClientIndex
+	return false
+}
+
+func (s *shard) selectPhone(kind arrivalKind) (_ phone, staleTicket string) {
+	clientCount := (s.Config.ClientCount - s.ShardIndex + s.Config.ShardCount - 1) / s.Config.ShardCount
+	index := drawClient(clientCount)
+	if s.Config.PrivacyWindowSeconds > 0 && kind == kindUpload {
+		s.lastClientIndex = (s.lastClientIndex + 1) % clientCount
+		index = s.lastClientIndex
+	}
+	selected := s.workload.getPhone(index*s.Config.ShardCount + s.ShardIndex)
+	if s.History != nil && (kind == kindUpload || s.Config.IsPaced) && rand.Float64() < s.Config.StaleShare {
+		if ticket, found := s.History.drawTicket(selected.community, s.ShardIndex, s.Config.ShardCount); found {
+			return newAgingPhone(ticket.ClientNumber, selected.community), ticket.Ticket
+		}
+	}
+	return selected, ""
 }
 
 // abandonKey holds the context.CancelFunc of a check-in that has no model yet.
@@ -95,80 +127,116 @@ func (s *shard) handleFailedAttempt(ctx context.Context, _ string, err error) {
 	}
 }
 
-// FormatClientID returns the ID of the client with the given index among those of all shards.
-func FormatClientID(index int) string { return "bench-" + strconv.Itoa(index) }
-
-// runCheckIn downloads a model and uploads an update. Its Client is new, so it sends no Acfl-Have
-// and has no version floor that would hide a stale reply from the checks here.
-func (s *shard) runCheckIn(ctx context.Context, index int, times timeline) {
-	times.started = time.Now()
-	globalIndex := index*s.Config.ShardCount + s.ShardIndex
-	id, state := FormatClientID(globalIndex), &s.clients[index]
+// runCheckIn asks for an invitation, downloads a model and uploads an update, as far as a.kind says.
+func (s *shard) runCheckIn(ctx context.Context, a *arrival) {
+	a.times.started = time.Now()
 	ctx, closeConnections := s.transport.scopeConnections(ctx)
 	defer closeConnections()
 	scope := ctx.Value(scopeKey{}).(*connectionScope)
-	if state.baseName != (unique.Handle[string]{}) {
-		scope.baseName = state.baseName.Value()
-	}
-	signature, _ := s.workload.drawSignature(globalIndex)
-
 	downloadContext, cancel := context.WithTimeout(ctx, downloadTimeout)
 	defer cancel()
+	downloadContext = context.WithValue(downloadContext, abandonKey{}, cancel)
+
 	var assignment *client.Assignment
-	participant, err := s.newClient(id)
-	if err == nil {
-		assignment, err = participant.CheckInAndEvaluate(context.WithValue(downloadContext, abandonKey{}, cancel), signature, s.newEvaluator(scope))
+	var signature []float32
+	participant, err := s.newClient(a.id)
+	if err == nil && s.Config.DeltaBits > 0 {
+		assignment, err = requestInvitation(downloadContext, participant, scope)
+	}
+	if err == nil && s.Config.IsPaced && !scope.isDeferred && !s.acceptInvitation(a) {
+		return
+	}
+	if err == nil && a.kind != kindWithoutModel {
+		s.selectBase(scope, a)
+		signature = s.workload.drawSignature(a.phone)
+		assignment, err = s.checkIn(downloadContext, participant, signature, s.newEvaluator(scope, middlePointLosses, s.History != nil))
 	}
 	if err != nil {
-		s.recorder.recordCounts(times.due, Counts{AbandonedCount: 1})
-		if downloadContext.Err() == nil {
-			s.recorder.recordViolation("client %s: valid check-in failed: %v", id, err)
+		s.recorder.recordOutcome(a, Counts{AbandonedCount: 1})
+		if downloadContext.Err() == nil && !client.HasCode(err, api.CodeOverloaded) && !client.HasCode(err, api.CodeRateLimited) {
+			s.recorder.recordViolation("client %s: valid check-in failed: %v", a.id, err)
 		}
 		return
 	}
-	if times.downloaded = time.Now(); !scope.evaluationStart.IsZero() {
-		times.evaluationDuration = times.downloaded.Sub(scope.evaluationStart)
+	if a.times.downloaded = time.Now(); !scope.evaluationStart.IsZero() {
+		a.times.evaluationDuration = a.times.downloaded.Sub(scope.evaluationStart)
 	}
-	s.recorder.recordVersion(assignment.Version, times.downloaded)
-	if assignment.Version < state.versionFloor {
-		s.recorder.recordViolation("client %s: version fell from %d to %d", id, state.versionFloor, assignment.Version)
+	s.verifyAssignment(a, assignment)
+	if s.Config.KeepsBases && scope.baseName != "" {
+		a.state.baseName = unique.Make(scope.baseName)
 	}
-	if state.lastSequence != 0 && assignment.LastSequence != state.lastSequence {
-		s.recorder.recordViolation("client %s: last sequence is %d, but %d was acknowledged", id, assignment.LastSequence, state.lastSequence)
+	if a.kind == kindUpload {
+		s.runUpload(ctx, a, participant, signature, cmp.Or(a.staleTicket, assignment.Ticket), assignment.LastSequence)
+	} else {
+		s.recorder.recordReply(a, scope.byteCounts)
 	}
-	if state.versionFloor = assignment.Version; s.Config.KeepsBases {
-		state.baseName = unique.Make(scope.baseName)
-	}
-	// A delta needs no base model, and an upload that is being retried must not retain one.
-	assignment = &client.Assignment{GroupModel: client.GroupModel{Version: assignment.Version}, Ticket: assignment.Ticket, LastSequence: assignment.LastSequence}
+}
 
-	receipt, err := participant.Upload(ctx, assignment, client.Update{EncodedDelta: s.deltas[rand.N(len(s.deltas))], Signature: signature, ExampleCount: exampleCount})
-	times.acknowledged = time.Now()
+// acceptInvitation turns a into an arrival that downloads a model, unless too many of those are in flight.
+func (s *shard) acceptInvitation(a *arrival) (isAccepted bool) {
+	a.times.downloaded = time.Now()
+	s.recorder.recordReply(a, Counts{})
+	s.getInFlightCount(a.kind).Add(-1)
+	if a.kind = kindUpload; rand.Float64() < s.Config.FetchOnlyShare {
+		a.kind = kindFetchOnly
+	}
+	s.recorder.recordOutcome(a, Counts{OfferedCount: 1})
+	if s.getInFlightCount(a.kind).Add(1) > int64(s.Config.MaxInFlight) {
+		s.recorder.recordOutcome(a, Counts{DroppedCount: 1})
+		return false
+	}
+	return true
+}
+
+func (s *shard) runUpload(
+	ctx context.Context, a *arrival, participant *client.Client, signature []float32, ticket string, lastSequence uint64,
+) {
+	scope, version := ctx.Value(scopeKey{}).(*connectionScope), a.state.versionFloor
+	receipt, err := uploadDelta(ctx, participant, ticket, lastSequence, signature, s.deltas[rand.N(len(s.deltas))])
+	a.times.acknowledged = time.Now()
 	switch {
 	case errors.Is(err, client.ErrUploadPending) && ctx.Err() != nil:
 		s.recorder.updateMeasurements(func(m *Measurements) { m.UnresolvedCount++ })
 	case err != nil:
-		s.recorder.recordCounts(times.due, Counts{AbandonedCount: 1})
-		s.recorder.recordViolation("client %s: valid upload failed: %v", id, err)
+		s.recorder.recordOutcome(a, Counts{AbandonedCount: 1})
+		s.recorder.recordViolation("client %s: valid upload failed: %v", a.id, err)
 	default:
-		if receipt.Sequence != assignment.LastSequence+1 || receipt.Epoch <= assignment.Version {
-			s.recorder.recordViolation("client %s: receipt %+v does not follow sequence %d and version %d", id, receipt, assignment.LastSequence, assignment.Version)
+		if receipt.Sequence != lastSequence+1 || receipt.Epoch <= version {
+			s.recorder.recordViolation("client %s: receipt %+v does not follow sequence %d and version %d", a.id, receipt, lastSequence, version)
 		}
-		state.lastSequence = receipt.Sequence
-		s.recorder.recordReceipt(id, receipt, times)
-		s.recorder.recordCounts(times.acknowledged, scope.byteCounts)
+		a.state.lastSequence = receipt.Sequence
+		s.recorder.recordReceipt(a.id, receipt, a.times)
+		// The reference precedes a real phone's first check-in, and is no part of its latency.
+		if a.isFirst && scope.lastCheckIn != nil {
+			if err := s.transport.downloadReference(ctx, scope); err != nil {
+				s.recorder.recordFailedAttempt(err)
+				return
+			}
+		}
+		s.recorder.recordBytes(a, scope)
 	}
 }
 
-func (s *shard) newClient(id string) (*client.Client, error) {
-	issueToken := s.Credentials.IssueClientToken
-	// A tenth of the clients are in the grouping cohort.
-	if s.Config.PrivacyWindowSeconds > 0 && s.Credentials.Signer != nil && strings.HasSuffix(id, "0") {
-		issueToken = s.Credentials.IssueCohortToken
+// selectBase gives scope the base that the client holds.
+func (s *shard) selectBase(scope *connectionScope, a *arrival) {
+	switch {
+	case a.kind == kindUpload && rand.Float64() < s.Config.FirstShare:
+		a.isFirst = true
+	case a.state.baseName != unique.Handle[string]{}:
+		scope.baseName = a.state.baseName.Value()
+	case s.History != nil:
+		scope.baseName = s.History.drawBaseName(a.community)
 	}
-	token, err := issueToken(id)
-	if err != nil {
-		return nil, err
+	a.hasBase = scope.baseName != ""
+}
+
+func (s *shard) verifyAssignment(a *arrival, assignment *client.Assignment) {
+	s.recorder.recordVersion(assignment.Version, a.times.downloaded)
+	if assignment.Version < a.state.versionFloor {
+		s.recorder.recordViolation("client %s: version fell from %d to %d", a.id, a.state.versionFloor, assignment.Version)
 	}
-	return s.cluster.NewClient(id, client.ClientOptions{Token: func(context.Context) (string, error) { return token, nil }})
+	if a.state.lastSequence != 0 && assignment.LastSequence != a.state.lastSequence {
+		s.recorder.recordViolation("client %s: last sequence is %d, but %d was acknowledged", a.id, assignment.LastSequence, a.state.lastSequence)
+	}
+	a.state.versionFloor = assignment.Version
 }

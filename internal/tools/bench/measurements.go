@@ -27,6 +27,18 @@ type Measurements struct {
 	AckLatencyWithEvaluation  Histogram `json:"ack_latency_with_evaluation"`
 	OnTimeCountWithEvaluation uint64    `json:"on_time_count_with_evaluation"`
 
+	// FetchOnly and WithoutModel cover the check-ins after the warm-up that did not upload.
+	FetchOnly    KindMeasurements `json:"fetch_only"`
+	WithoutModel KindMeasurements `json:"without_model"`
+	// Returning and First cover the acknowledged check-ins after the warm-up of clients with a base, and of new installations.
+	Returning Counts `json:"returning"`
+	First     Counts `json:"first"`
+	// RefusedBaseCount of the returning ones asked for a difference, and got the whole base.
+	RefusedBaseCount uint64 `json:"refused_base_count"`
+	// Freshness is indexed by group, and Censuses by second.
+	Freshness map[uint64]*GroupFreshness `json:"freshness,omitempty"`
+	Censuses  map[int]Census             `json:"censuses,omitempty"`
+
 	// FailedAttempts counts by problem code, or "network".
 	FailedAttempts map[string]uint64 `json:"failed_attempts"`
 	// ReceiptChecksum is the sum of mixBits over the indexes of all receipts.
@@ -43,6 +55,17 @@ type Measurements struct {
 	GroupCount       int    `json:"group_count"`
 	// CPUShare is the CPU time of the busiest shard, as a share of its cores.
 	CPUShare float64 `json:"cpu_share"`
+}
+
+// KindMeasurements describe check-ins that do not upload. One is acknowledged when it has its reply.
+type KindMeasurements struct {
+	Counts
+	Latency Histogram `json:"latency"`
+}
+
+func (k *KindMeasurements) addKind(other KindMeasurements) {
+	k.addCounts(other.Counts)
+	k.Latency.addHistogram(other.Latency)
 }
 
 // Second holds one second of the run, the warm-up and the drain included.
@@ -122,6 +145,13 @@ func (h *Histogram) addHistogram(other Histogram) {
 	if other.microseconds != nil {
 		h.allocateCounts().Merge(other.microseconds)
 	}
+}
+
+func (h Histogram) countValues() int64 {
+	if h.microseconds == nil {
+		return 0
+	}
+	return h.microseconds.TotalCount()
 }
 
 // getMilliseconds returns the given percentile, or 0 if the histogram is empty.

@@ -36,13 +36,19 @@ type recorder struct {
 	// unpublished holds the acknowledgment times for each epoch above version.
 	unpublished  map[uint64][]time.Time
 	lastReceipts map[string]api.Receipt
+	// waitingUpdates are indexed by the group that buffers them.
+	waitingUpdates map[uint64][]waitingUpdate
+	// listedGroups are those of the last list, which had listedVersion.
+	listedGroups  map[uint64]api.Group
+	listedVersion uint64
 }
 
 func newRecorder(config Config, shardIndex int) *recorder {
 	return &recorder{
-		measurements: Measurements{Config: config, Shards: []int{shardIndex}, FailedAttempts: map[string]uint64{}},
-		unpublished:  map[uint64][]time.Time{},
-		lastReceipts: map[string]api.Receipt{},
+		measurements:   Measurements{Config: config, Shards: []int{shardIndex}, FailedAttempts: map[string]uint64{}},
+		unpublished:    map[uint64][]time.Time{},
+		waitingUpdates: map[uint64][]waitingUpdate{},
+		lastReceipts:   map[string]api.Receipt{},
 	}
 }
 
@@ -59,6 +65,55 @@ func (r *recorder) getSecond(at time.Time) *Second {
 
 func (r *recorder) recordCounts(at time.Time, counts Counts) {
 	r.updateMeasurements(func(*Measurements) { r.getSecond(at).addCounts(counts) })
+}
+
+func (r *recorder) isMeasured(times timeline) bool {
+	return times.due.Sub(r.startTime) >= time.Duration(r.measurements.Config.WarmUpSeconds)*time.Second
+}
+
+// getKind requires r.mutex, and an arrival that does not upload.
+func (r *recorder) getKind(a *arrival) *KindMeasurements {
+	if a.kind == kindFetchOnly {
+		return &r.measurements.FetchOnly
+	}
+	return &r.measurements.WithoutModel
+}
+
+// recordOutcome adds counts to those of the kind of a.
+func (r *recorder) recordOutcome(a *arrival, counts Counts) {
+	if a.kind == kindUpload {
+		r.recordCounts(a.times.due, counts)
+	} else if r.isMeasured(a.times) {
+		r.updateMeasurements(func(*Measurements) { r.getKind(a).addCounts(counts) })
+	}
+}
+
+// recordReply ends an arrival that does not upload.
+func (r *recorder) recordReply(a *arrival, byteCounts Counts) {
+	byteCounts.AcknowledgedCount = 1
+	if r.recordOutcome(a, byteCounts); r.isMeasured(a.times) {
+		latency := a.times.downloaded.Sub(a.times.due) - a.times.evaluationDuration
+		r.updateMeasurements(func(*Measurements) { r.getKind(a).Latency.recordDuration(latency) })
+	}
+}
+
+// recordBytes records the bodies of an acknowledged check-in.
+func (r *recorder) recordBytes(a *arrival, scope *connectionScope) {
+	if r.recordCounts(a.times.acknowledged, scope.byteCounts); !r.isMeasured(a.times) {
+		return
+	}
+	counts := scope.byteCounts
+	counts.AcknowledgedCount = 1
+	r.updateMeasurements(func(m *Measurements) {
+		if a.isFirst {
+			m.First.addCounts(counts)
+		} else if a.hasBase {
+			m.Returning.addCounts(counts)
+		}
+		if scope.isBaseRefused {
+			m.RefusedBaseCount++
+		}
+	})
 }
 
 func (r *recorder) recordViolation(format string, arguments ...any) {
@@ -104,7 +159,8 @@ func (r *recorder) recordReceipt(clientID string, receipt api.Receipt, times tim
 	latencyWithEvaluation := times.acknowledged.Sub(times.due)
 	latency := latencyWithEvaluation - times.evaluationDuration
 	r.getSecond(times.due).AckLatency.recordDuration(latency)
-	if times.due.Sub(r.startTime) >= time.Duration(m.Config.WarmUpSeconds)*time.Second {
+	if r.isMeasured(times) {
+		r.addWaitingUpdate(receipt, times.acknowledged)
 		m.ScheduleDelay.recordDuration(times.started.Sub(times.due))
 		m.DownloadLatency.recordDuration(times.downloaded.Sub(times.started) - times.evaluationDuration)
 		m.UploadLatency.recordDuration(times.acknowledged.Sub(times.downloaded))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 )
 
@@ -27,6 +28,14 @@ type Report struct {
 	DownloadP99      float64 `json:"download_p99_ms"`
 	UploadP99        float64 `json:"upload_p99_ms"`
 
+	FetchOnly    KindSummary `json:"fetch_only"`
+	WithoutModel KindSummary `json:"without_model"`
+	// These are the mean body bytes of an acknowledged check-in in both directions, evaluations included.
+	ReturningBytes uint64          `json:"returning_checkin_bytes"`
+	FirstBytes     uint64          `json:"first_checkin_bytes"`
+	Freshness      FreshnessReport `json:"freshness"`
+	Recovery       *RecoveryReport `json:"recovery,omitempty"`
+
 	Counts
 	AppliedCount uint64 `json:"applied_count"`
 	// IsComplete is false until the reports of all shards are merged. The checks of the cluster's
@@ -48,6 +57,23 @@ type Latencies struct {
 	AckP99      float64 `json:"ack_p99_ms"`
 	AckMax      float64 `json:"ack_max_ms"`
 	ApplyLagP99 float64 `json:"apply_lag_p99_ms"`
+}
+
+// KindSummary describes the check-ins of one kind that does not upload.
+type KindSummary struct {
+	PerSecond   float64 `json:"per_second"`
+	P50         float64 `json:"p50_ms"`
+	P99         float64 `json:"p99_ms"`
+	FailedCount uint64  `json:"failed_count"`
+}
+
+func (k KindMeasurements) computeSummary(durationSeconds int) KindSummary {
+	rate := float64(k.AcknowledgedCount) / float64(durationSeconds)
+	return KindSummary{rate, k.Latency.getMilliseconds(50), k.Latency.getMilliseconds(99), k.DroppedCount + k.AbandonedCount}
+}
+
+func (c Counts) computeMeanBytes() uint64 {
+	return (c.SentBytes + c.ReceivedBytes) / max(1, c.AcknowledgedCount)
 }
 
 // Sample is one second of the time series.
@@ -84,6 +110,12 @@ func newReport(m *Measurements) *Report {
 		ScheduleDelayP99:          m.ScheduleDelay.getMilliseconds(99),
 		DownloadP99:               m.DownloadLatency.getMilliseconds(99),
 		UploadP99:                 m.UploadLatency.getMilliseconds(99),
+		FetchOnly:                 m.FetchOnly.computeSummary(end - begin),
+		WithoutModel:              m.WithoutModel.computeSummary(end - begin),
+		ReturningBytes:            m.Returning.computeMeanBytes(),
+		FirstBytes:                m.First.computeMeanBytes(),
+		Freshness:                 m.computeFreshnessReport(),
+		Recovery:                  m.computeRecoveryReport(),
 		Counts:                    m.sumSeconds(0, len(m.Seconds)).Counts,
 		AppliedCount:              m.AppliedAfter - m.AppliedBefore,
 		IsComplete:                len(m.Shards) == m.Config.ShardCount,
@@ -134,7 +166,8 @@ func MergeReports(reports []*Report) (*Report, error) {
 	var merged *Measurements
 	for i, report := range reports {
 		m := report.Measurements
-		if report.FormatVersion != reportFormatVersion || m == nil || slices.Contains(m.Seconds, nil) {
+		if report.FormatVersion != reportFormatVersion || m == nil || slices.Contains(m.Seconds, nil) ||
+			slices.Contains(slices.Collect(maps.Values(m.Freshness)), nil) {
 			return nil, fmt.Errorf("input %d is not a benchmark report of format version %d", i+1, reportFormatVersion)
 		}
 		if merged == nil {
@@ -164,6 +197,17 @@ func (m *Measurements) addShards(other *Measurements) {
 	m.EvaluationLatency.addHistogram(other.EvaluationLatency)
 	m.AckLatencyWithEvaluation.addHistogram(other.AckLatencyWithEvaluation)
 	m.OnTimeCountWithEvaluation += other.OnTimeCountWithEvaluation
+	m.FetchOnly.addKind(other.FetchOnly)
+	m.WithoutModel.addKind(other.WithoutModel)
+	m.Returning.addCounts(other.Returning)
+	m.First.addCounts(other.First)
+	m.RefusedBaseCount += other.RefusedBaseCount
+	for group, freshness := range other.Freshness {
+		m.getFreshness(group).addFreshness(freshness)
+	}
+	for second, census := range other.Censuses {
+		m.addCensus(second, census)
+	}
 	for code, count := range other.FailedAttempts {
 		m.FailedAttempts[code] += count
 	}
@@ -193,6 +237,7 @@ func (r *Report) WriteSummary(w io.Writer) {
 	fmt.Fprintf(w, "counts:     %d acknowledged, %d applied, %d refusals, %d dropped, %d abandoned; failed attempts %v\n",
 		r.AcknowledgedCount, r.AppliedCount, r.RefusedCount, r.DroppedCount, r.AbandonedCount, m.FailedAttempts)
 	fmt.Fprintf(w, "bodies:     %d bytes sent and %d received for each check-in\n", r.SentBytes/max(1, r.AcknowledgedCount), r.ReceivedBytes/max(1, r.AcknowledgedCount))
+	r.writeOptionalFigures(w)
 	fmt.Fprintf(w, "cluster:    %d clients, %d groups of %d hidden\n", m.KnownClientCount, m.GroupCount, m.Config.GroupCount)
 	fmt.Fprintf(w, "generator:  %.0f%% CPU, schedule delay p99 %.1f ms\n", 100*m.CPUShare, r.ScheduleDelayP99)
 	if r.IsComplete {
@@ -202,5 +247,35 @@ func (r *Report) WriteSummary(w io.Writer) {
 	}
 	for _, violation := range r.Violations {
 		fmt.Fprintln(w, "violation: ", violation)
+	}
+}
+
+// writeOptionalFigures prints the figures that only some loads have.
+func (r *Report) writeOptionalFigures(w io.Writer) {
+	m := r.Measurements
+	if count := m.Returning.AcknowledgedCount; count > 0 {
+		fmt.Fprintf(w, "returning:  %d bytes sent and %d received; %d of %d got a whole base instead of a difference\n",
+			m.Returning.SentBytes/count, m.Returning.ReceivedBytes/count, m.RefusedBaseCount, count)
+	}
+	if count := m.First.AcknowledgedCount; count > 0 {
+		fmt.Fprintf(w, "first:      %d bytes for each of %d new installations\n", r.FirstBytes, count)
+	}
+	writeKind := func(label string, kind KindSummary) {
+		if kind != (KindSummary{}) {
+			fmt.Fprintf(w, "%-11s %.0f check-ins/s, p50 %.1f ms, p99 %.1f ms, %d failed\n", label, kind.PerSecond, kind.P50, kind.P99, kind.FailedCount)
+		}
+	}
+	writeKind("fetch only:", r.FetchOnly)
+	writeKind("no model:", r.WithoutModel)
+	if f := r.Freshness; len(f.Groups) > 0 {
+		fmt.Fprintf(w, "freshness:  p50 %.1f s, p99 %.1f s; worst p99 %.1f s, in group %d; %d of %d updates unreleased at the end\n",
+			f.P50, f.P99, f.Groups[0].P99, f.Groups[0].Group, f.UnreleasedCount, f.UpdateCount)
+	}
+	if recovery := r.Recovery; recovery != nil {
+		last, outcome := recovery.Samples[len(recovery.Samples)-1], "never 95%"
+		if recovery.SecondsTo95Percent != nil {
+			outcome = fmt.Sprintf("95%% after %d s", *recovery.SecondsTo95Percent)
+		}
+		fmt.Fprintf(w, "recovered:  %d of %d communities after %d s; %s\n", last.RecoveredCount, recovery.CommunityCount, last.Second, outcome)
 	}
 }

@@ -36,6 +36,8 @@ type Options struct {
 	ShardIndex int
 	// StartTime is the start that all shards share. The zero value starts at once.
 	StartTime time.Time
+	// History is nil unless the task is aged.
+	History *History
 	// Progress receives a line every few seconds.
 	Progress io.Writer
 
@@ -45,16 +47,16 @@ type Options struct {
 
 type shard struct {
 	Options
-	workload  *workload
-	recorder  *recorder
-	transport scopedTransport
-	admin     *client.Admin
-	cluster   *client.Cluster
-	deltas    []*client.EncodedDelta
-	clients   []clientState
-	// inFlightCount is raised only by the goroutine that schedules arrivals.
-	inFlightCount atomic.Int64
-	// lastClientIndex belongs to that goroutine.
+	workload                                 *workload
+	recorder                                 *recorder
+	transport                                scopedTransport
+	admin                                    *client.Admin
+	cluster                                  *client.Cluster
+	deltas                                   []*client.EncodedDelta
+	panel                                    *panel
+	inFlightCount, inFlightWithoutModelCount atomic.Int64
+	// clients, by phone.traitSeed, and lastClientIndex belong to the goroutine that schedules arrivals.
+	clients         map[uint64]*clientState
 	lastClientIndex int
 }
 
@@ -62,6 +64,24 @@ type shard struct {
 // that trains any other task, so it cannot damage a real model. No other traffic may reach the
 // cluster during the run.
 func Run(ctx context.Context, options Options) (*Report, error) {
+	s, err := openShard(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	if s.History != nil {
+		if err := s.History.verifyTask(s.cluster.GetTask().TaskID, s.Config); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.measureLoad(ctx); err != nil {
+		return nil, err
+	}
+	return newReport(&s.recorder.measurements), nil
+}
+
+// openShard creates the task, connects to it, and encodes the deltas.
+func openShard(ctx context.Context, options Options) (_ *shard, err error) {
 	config := options.Config
 	if err := config.Validate(); err != nil {
 		return nil, err
@@ -74,30 +94,33 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		workload:  newWorkload(config),
 		recorder:  newRecorder(config, options.ShardIndex),
 		transport: scopedTransport{shared: client.NewTransport(options.Credentials.RootCAs), mode: config.Connections},
-		clients:   make([]clientState, (config.ClientCount-options.ShardIndex+config.ShardCount-1)/config.ShardCount),
+		panel:     newPanel(config.ShardCount),
+		clients:   map[uint64]*clientState{},
 	}
 	s.transport.shared.MaxIdleConnsPerHost = config.MaxInFlight
 	if options.dial != nil {
 		s.transport.shared.DialContext = options.dial
 	}
-	defer s.transport.shared.CloseIdleConnections()
-	var err error
 	s.admin, err = client.NewAdmin(client.Options{Endpoints: options.Endpoints, HTTPClient: &http.Client{Transport: s.transport}}, options.Credentials.AdminToken)
 	if err != nil {
 		return nil, err
 	}
-	defer s.admin.Close()
-	if err := s.connectToCluster(ctx); err != nil {
+	if err = s.connectToCluster(ctx); err == nil {
+		s.deltas, err = s.workload.encodeDeltas(s.cluster)
+	}
+	if err != nil {
+		s.close()
 		return nil, err
 	}
-	defer s.cluster.Close()
-	if s.deltas, err = s.workload.encodeDeltas(s.cluster); err != nil {
-		return nil, err
+	return s, nil
+}
+
+func (s *shard) close() {
+	if s.cluster != nil {
+		s.cluster.Close()
 	}
-	if err := s.measureLoad(ctx); err != nil {
-		return nil, err
-	}
-	return newReport(&s.recorder.measurements), nil
+	s.admin.Close()
+	s.transport.shared.CloseIdleConnections()
 }
 
 func (s *shard) connectToCluster(ctx context.Context) error {
@@ -106,7 +129,7 @@ func (s *shard) connectToCluster(ctx context.Context) error {
 		return err
 	}
 	if _, err := s.admin.CreateTask(ctx, body); client.HasCode(err, api.CodeTaskConflict) {
-		return fmt.Errorf("the benchmark needs a new cluster, or one that it used with the same parameter count and signature size: %w", err)
+		return fmt.Errorf("the benchmark needs a new cluster, or one that it used with the same model and signature size: %w", err)
 	} else if err != nil {
 		return err
 	}
@@ -120,6 +143,7 @@ func (s *shard) connectToCluster(ctx context.Context) error {
 	}
 	s.cluster, err = client.Connect(ctx, client.Options{
 		ShareModels:       true,
+		DiscardModels:     s.Config.DeltaBits > 0,
 		Endpoints:         endpoints,
 		Token:             func(context.Context) (string, error) { return s.Credentials.IssueClientToken(FormatClientID(0)) },
 		HTTPClient:        &http.Client{Transport: transport},
@@ -150,8 +174,13 @@ func (s *shard) measureLoad(ctx context.Context) error {
 	var observers sync.WaitGroup
 	observers.Go(func() { s.pollVersion(observeContext) })
 	observers.Go(func() { s.printProgress(observeContext) })
+	var censuses sync.WaitGroup
+	censuses.Go(func() { s.takeCensuses(ctx) })
 	cpuBefore := getCPUTime()
 	s.generateLoad(ctx)
+	censuses.Wait()
+	// The final flush would release groups sooner than the load does.
+	s.recorder.recordUnreleased(time.Now())
 	cpuShare := (getCPUTime() - cpuBefore).Seconds() / time.Since(s.recorder.startTime).Seconds() / float64(runtime.GOMAXPROCS(0))
 	after, err := s.flushAndGetStatus(ctx)
 	stopObserving()
@@ -194,9 +223,15 @@ func (s *shard) flushAndGetStatus(ctx context.Context) (api.Status, error) {
 }
 
 func (s *shard) pollVersion(ctx context.Context) {
-	for syncutil.Sleep(ctx, statusInterval) {
-		if status, err := s.admin.GetStatus(ctx); err == nil {
-			s.recorder.recordVersion(status.Version, time.Now())
+	for listedVersion := uint64(0); syncutil.Sleep(ctx, statusInterval); {
+		status, err := s.admin.GetStatus(ctx)
+		if err != nil {
+			continue
+		}
+		if s.recorder.recordVersion(status.Version, time.Now()); status.Version > listedVersion {
+			// After a failure, the next version gives a later time.
+			version, _ := s.pollGroups(ctx)
+			listedVersion = max(status.Version, version)
 		}
 	}
 }

@@ -39,12 +39,44 @@ type connectionScope struct {
 	trainingURL string
 	// baseName names the base of packed models that the client holds, if any.
 	baseName string
+	// namedBase is the base that the last check-in named.
+	namedBase string
+	// isHeadersOnly makes a check-in return no model, and answers each request for one locally.
+	isHeadersOnly bool
+	// isAsking does the same during the first check-in of a round, whose reply sets invitation and isDeferred.
+	isAsking, isDeferred bool
+	invitation           string
+	// lastCheckIn is the last check-in that a node answered with a model's URL.
+	lastCheckIn *http.Request
+	// isBaseRefused is set if a node answered the request for a difference with the whole base.
+	isBaseRefused bool
 }
 
 func (s *connectionScope) startEvaluation() {
 	if s.evaluationStart.IsZero() {
 		s.evaluationStart = time.Now()
 	}
+}
+
+func (s *connectionScope) skipsModels() bool { return s.isHeadersOnly || s.isAsking }
+
+const headerInvitation = "Acfl-Invitation"
+
+// addCheckInHeaders returns a copy of request with the headers of the scope's state.
+func (s *connectionScope) addCheckInHeaders(request *http.Request) *http.Request {
+	request = request.Clone(request.Context())
+	if s.skipsModels() {
+		request.Header.Set("Prefer", api.PreferMinimal)
+	}
+	if s.isAsking {
+		request.Header.Set(api.HeaderDecide, api.HeaderTrue)
+		request.Header.Set(api.HeaderEvaluate, api.EvaluateOffer)
+	} else if s.invitation != "" {
+		request.Header.Set(headerInvitation, s.invitation)
+	}
+	// The model that an earlier check-in only named is not held.
+	request.Header.Del(api.HeaderHave)
+	return request
 }
 
 type scopeKey struct{}
@@ -66,6 +98,13 @@ func (t scopedTransport) RoundTrip(request *http.Request) (reply *http.Response,
 	if !found {
 		scope = &connectionScope{transport: t.shared}
 	}
+	if scope.skipsModels() && strings.Contains(request.URL.Path, api.ModelsPath) {
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody, Request: request}, nil
+	}
+	isCheckIn := strings.HasSuffix(request.URL.Path, "/checkins")
+	if isCheckIn {
+		request = scope.addCheckInHeaders(request)
+	}
 	if scope.trainingURL != "" && strings.HasSuffix(request.URL.RequestURI(), scope.trainingURL) {
 		scope.startEvaluation()
 	}
@@ -73,6 +112,9 @@ func (t scopedTransport) RoundTrip(request *http.Request) (reply *http.Response,
 		reply, err = scope.transport.RoundTrip(request)
 	} else {
 		reply, err = scope.sendToRandomHost(request, t.randomHosts)
+	}
+	if err == nil && isCheckIn && scope.isAsking {
+		scope.invitation, scope.isDeferred = reply.Header.Get(headerInvitation), reply.Header.Get(api.HeaderNextUpload) != ""
 	}
 	if err == nil {
 		scope.byteCounts.addCounts(Counts{SentBytes: uint64(request.ContentLength), ReceivedBytes: uint64(max(0, reply.ContentLength))})

@@ -1,13 +1,10 @@
 package bench
 
 import (
-	"encoding/json"
 	"math"
 	"math/rand/v2"
 	"slices"
 
-	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
@@ -20,13 +17,6 @@ const (
 	// signature's noise along the axis between them. At the default signature size,
 	// a centroid is then about as long as the noise.
 	centroidDistance = 100
-	// Row i of a delta has the deviation maxDeltaDeviation * (1 + i/4)^-rowDecayExponent, like the rows of an embedding.
-	// The exponent gives a packed delta of 1.4 million parameters the size of a real LSTM's; see docs/encodings.md.
-	maxDeltaDeviation, rowDecayExponent = 0.1, 1.0
-	// deltaCount is the number of distinct deltas. Encoding one for each upload would cost more than sending it.
-	deltaCount = 16
-	// rowLength is the width of the model's matrices, which sets the number of I8 scales.
-	rowLength = 48
 	// windowCount is the number of offsets into the table of noise.
 	windowCount = 1 << 17
 )
@@ -34,7 +24,7 @@ const (
 // workload generates synthetic clients with no per-client state. Noise is a window into a
 // precomputed table, since drawing it would cost more than sending it.
 type workload struct {
-	shapes    map[string][]int
+	model     syntheticModel
 	centroids [][]float32
 	// groupThresholds are the cumulative Zipf shares of the groups.
 	groupThresholds []float64
@@ -48,7 +38,7 @@ func newWorkload(config Config) *workload {
 	deviation := 1 / math.Sqrt(2*float64(config.SignatureSize))
 	w := &workload{
 		config:         config,
-		shapes:         computeShapes(config.ParameterCount),
+		model:          newSyntheticModel(config),
 		signatureNoise: tensor.DrawNormal(random, windowCount+config.SignatureSize, deviation),
 	}
 	total := 0.0
@@ -66,80 +56,28 @@ func newWorkload(config Config) *workload {
 	return w
 }
 
-// computeShapes splits parameterCount into two matrices and a bias, like a next-token model.
-func computeShapes(parameterCount int) map[string][]int {
-	rowCount := parameterCount / (2*rowLength + 1)
-	shapes := map[string][]int{"bias": {parameterCount - 2*rowCount*rowLength}}
-	if rowCount > 0 {
-		shapes["embedding"], shapes["output"] = []int{rowCount, rowLength}, []int{rowCount, rowLength}
-	}
-	return shapes
+// selectCommunity returns the hidden group at a quantile of the clients of the first groupCount groups.
+func (w *workload) selectCommunity(quantile float64, groupCount int) int {
+	community, _ := slices.BinarySearch(w.groupThresholds, quantile*w.groupThresholds[groupCount-1])
+	return community
 }
 
-// encodeTask returns a task that depends only on the model's size, so that shards and repeated runs share it.
-func (w *workload) encodeTask() ([]byte, error) {
-	// Each row is a few times as large as its deltas. So all rows change noticeably, and a packed model has a realistic size.
-	const initialMultiple = 4
-	values := w.drawDelta(rand.New(rand.NewPCG(0, 0)))
-	tensor.Scale(initialMultiple, values)
-	var privacy *api.PrivacyOptions
-	if w.config.PrivacyWindowSeconds > 0 {
-		// The work does not depend on epsilon. With the largest one, the models change even in short windows.
-		privacy = &api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6, WindowSeconds: w.config.PrivacyWindowSeconds}
-	}
-	return client.EncodeTask(client.TaskSpec{
-		Parameters: w.splitParameters(values),
-		Shapes:     w.shapes,
-		Options:    api.TaskOptions{SignatureSize: w.config.SignatureSize, ClientConfig: json.RawMessage(`{"purpose":"acfl bench"}`), Privacy: privacy},
-	})
+// getPhone returns the client with the given index among those of all shards.
+func (w *workload) getPhone(index int) phone {
+	quantile := rand.New(rand.NewPCG(w.config.Seed, mixBits(uint64(index)))).Float64()
+	return phone{FormatClientID(index), uint64(index), w.selectCommunity(quantile, w.config.countActiveGroups())}
 }
 
-func (w *workload) splitParameters(values []float32) client.Parameters {
-	parameters := make(client.Parameters, len(w.shapes))
-	for _, name := range []string{"bias", "embedding", "output"} {
-		if shape, found := w.shapes[name]; found {
-			length := tensor.CountElements(shape)
-			parameters[name], values = values[:length], values[length:]
-		}
-	}
-	return parameters
-}
-
-// encodeDeltas returns deltas in pairs of opposite sign, so that the models do not drift in one direction.
-func (w *workload) encodeDeltas(cluster *client.Cluster) (_ []*client.EncodedDelta, err error) {
-	random, deltas := rand.New(rand.NewPCG(w.config.Seed, 1)), make([]*client.EncodedDelta, deltaCount)
-	var values []float32
-	for index := range deltas {
-		if tensor.Scale(-1, values); index%2 == 0 {
-			values = w.drawDelta(random)
-		}
-		if deltas[index], err = cluster.EncodeDelta(w.splitParameters(values)); err != nil {
-			return nil, err
-		}
-	}
-	return deltas, nil
-}
-
-func (w *workload) drawDelta(random *rand.Rand) []float32 {
-	delta := tensor.DrawNormal(random, w.config.ParameterCount, maxDeltaDeviation)
-	for _, values := range w.splitParameters(delta) {
-		for rowIndex, row := range slices.Collect(slices.Chunk(values, rowLength)) {
-			tensor.Scale(float32(math.Pow(1+float64(rowIndex)/4, -rowDecayExponent)), row)
-		}
-	}
-	return delta
-}
-
-// drawSignature returns a new signature of the client with the given global index, and its hidden group.
-func (w *workload) drawSignature(clientIndex int) (signature []float32, group int) {
-	traits := rand.New(rand.NewPCG(w.config.Seed, mixBits(uint64(clientIndex))))
-	group, _ = slices.BinarySearch(w.groupThresholds, traits.Float64()*w.groupThresholds[len(w.groupThresholds)-1])
-	signature = slices.Clone(w.centroids[group])
+// drawSignature returns a new signature of p.
+func (w *workload) drawSignature(p phone) []float32 {
+	traits := rand.New(rand.NewPCG(w.config.Seed, mixBits(p.traitSeed)))
+	traits.Uint64() // getPhone uses the first value.
+	signature := slices.Clone(w.centroids[p.community])
 	// Two windows for each client make it unlikely that any two of millions have the same noise.
 	tensor.Axpy(math.Sqrt2/2, w.signatureNoise[traits.IntN(windowCount):][:len(signature)], signature)
 	tensor.Axpy(math.Sqrt2/2, w.signatureNoise[traits.IntN(windowCount):][:len(signature)], signature)
 	tensor.Axpy(1, w.signatureNoise[rand.N(windowCount):][:len(signature)], signature)
-	return signature, group
+	return signature
 }
 
 // drawClient returns an index below clientCount under the 20/70 distribution.
