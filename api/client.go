@@ -126,6 +126,8 @@ type Task struct {
 	SettingsVersion uint64          `json:"settings_version"`
 	// Privacy is nil unless the task is differentially private.
 	Privacy *PrivacyOptions `json:"privacy,omitempty"`
+	// Metrics are the names that a MetricsReport may have.
+	Metrics []string `json:"metrics,omitempty"`
 	// Format is the value of MetadataFormat in the initial model, if it had one.
 	Format string `json:"format,omitempty"`
 }

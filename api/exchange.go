@@ -1,5 +1,7 @@
 package api
 
+import "net/url"
+
 // Model is a safetensors model with the values of its reply headers.
 type Model struct {
 	Group   uint64
@@ -27,11 +29,15 @@ type CheckInRequest struct {
 	Decides             bool
 	Incumbent, Received string
 	// Locale is the text of HeaderLocale.
-	Locale string
-	Body   []byte
+	Locale     string
+	Attributes url.Values
+	Invitation string
+	// PrefersMinimal is set if the request has PreferMinimal.
+	PrefersMinimal bool
+	Body           []byte
 }
 
-// CheckInReply is the reply to a CheckInRequest. Ticket is empty if the request's body was.
+// CheckInReply is the reply to a CheckInRequest. Ticket is empty if the request's body was, or the client is ineligible.
 type CheckInReply struct {
 	Model
 	// ModelGroup is the value of HeaderModelGroup.
@@ -44,6 +50,10 @@ type CheckInReply struct {
 	Offer           Offer
 	// NextUploadSeconds is the value of HeaderNextUpload, or 0.
 	NextUploadSeconds uint64
+	Deferral          DeferralReason
+	// These are the values of their headers, and may be empty.
+	Invitation, MetricsTicket string
+	SkipsLocal                bool
 }
 
 // Offer holds the values of a check-in's reply headers for the device rule. All but Entry may be empty.

@@ -136,9 +136,11 @@ paths:
         - {name: Acfl-Decide, in: header, description: "The client applies the device rule, and follows Acfl-Training-Url", schema: {type: string, enum: ["1"]}}
         - {name: Acfl-Incumbent, in: header, description: "The entry that the deployed model is, or was trained from", schema: {type: string, maxLength: 64}}
         - {name: Acfl-Received, in: header, description: The last such header of a reply, schema: {type: string, maxLength: 1024}}
+        - $ref: "#/components/parameters/Attributes"
+        - {name: Acfl-Invitation, in: header, description: "With a signature: that header of the round's first check-in", schema: {type: string, maxLength: 128}}
         - {name: Prefer, in: header, description: Omits a body that has an Acfl-Model-Url, schema: {type: string, enum: [return=minimal]}}
       requestBody:
-        description: The tensor `__signature__`. An empty body gets a default model and no ticket.
+        description: The tensor `__signature__`. An empty body gets the model of the last group or the locale, no ticket, and an invitation or a deferral.
         content:
           application/octet-stream: {}
       responses:
@@ -161,7 +163,12 @@ paths:
             Acfl-Received: {description: "Opaque; replaces the value that the client stores and echoes", schema: {type: string, maxLength: 1024}}
             Acfl-Last-Sequence: {description: "The client's last accepted sequence number, or 0", schema: {type: integer}}
             Acfl-Settings-Version: {description: Changes when client_config may have changed, schema: {type: integer}}
-            Acfl-Next-Upload: {description: "Present if a private task has the client's update of this window: the seconds until its next round", schema: {type: integer, minimum: 1}}
+            Acfl-Next-Upload: {description: "Present if the client is deferred: the seconds until its next round", schema: {type: integer, minimum: 1}}
+            Acfl-Deferral: {description: "Why: interval, group, capacity, quota, privacy or ineligible", schema: {type: string}}
+            Retry-After: {description: "With capacity or quota: the client sends no request for these seconds", schema: {type: integer, minimum: 1}}
+            Acfl-Invitation: {description: "Opaque; the client echoes it with its signature", schema: {type: string, maxLength: 128}}
+            Acfl-Skip-Local: {description: The round trains no local baseline, schema: {type: string, enum: ["1"]}}
+            Acfl-Metrics-Ticket: {description: Opaque; asks the client for a MetricsReport, schema: {type: string, maxLength: 128}}
             Acfl-Cost: {description: The relative cost of a request to this node, schema: {type: integer, minimum: 1}}
           content:
             application/octet-stream: {}
@@ -184,6 +191,36 @@ paths:
           application/json: {schema: {$ref: "#/components/schemas/EvaluationReport"}}
       responses:
         "204": {description: The report is replicated. A repeated or late one is ignored}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/clients/{client_id}/metrics:
+    post:
+      operationId: report_metrics
+      tags: [clients]
+      summary: Report the metrics or the failure of a round whose check-in asked for them
+      security: [client: []]
+      parameters:
+        - $ref: "#/components/parameters/ClientID"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/MetricsReport"}}
+      responses:
+        "204": {description: The report is replicated}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/clients/{client_id}/tasks:
+    get:
+      operationId: list_client_tasks
+      tags: [clients]
+      summary: List the tasks that the client may train for
+      security: [client: []]
+      parameters:
+        - $ref: "#/components/parameters/ClientID"
+        - $ref: "#/components/parameters/Attributes"
+      responses:
+        "200":
+          description: The tasks, in order of creation
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ClientTaskList"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/clients/{client_id}/updates/{sequence}:
     put:
@@ -507,6 +544,7 @@ components:
     viewer: {type: http, scheme: bearer, description: An operator token that reads state but no model}
     admin: {type: http, scheme: bearer, description: An operator token for every operator endpoint}
   parameters:
+    Attributes: {name: Acfl-Attributes, in: header, description: "For the setting eligibility, in form encoding", schema: {type: string, maxLength: 1024}}
     ClientID:
       name: client_id
       in: path
@@ -581,7 +619,7 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string, description: For people; it may change}
-        next_upload_s: {type: integer, description: "With window_exhausted, the seconds until the client's next round"}
+        next_upload_s: {type: integer, description: "With window_exhausted, or rate_limited for the check-in quota: the seconds until the client's next round"}
         code:
           type: string
           enum:
@@ -662,6 +700,7 @@ components:
         client_config: {description: Any JSON value; see TaskOptions}
         settings_version: {type: integer}
         privacy: {$ref: "#/components/schemas/PrivacyOptions"}
+        metrics: {type: array, items: {type: string}, description: The names that a MetricsReport may have}
         format: {type: string, description: The safetensors metadata "format" of the initial model}
     TensorSchema:
       type: object
@@ -743,6 +782,11 @@ components:
         clipped_share: {type: number, description: Recent updates that were scaled down as oversized}
         excluded_share: {type: number, description: Recent updates that were all zeros or trained from a discarded model}
         unreleased_update_count: {type: integer, description: Applied updates that are still buffered for the candidate}
+        active_client_count: {type: integer, description: "An estimate: fleet_share of the task's clients that have not departed"}
+        fleet_share: {type: number}
+        upload_interval_s: {type: number, description: The time for which a client of a converged group is deferred after its update}
+        metrics: {type: object, additionalProperties: {$ref: "#/components/schemas/MetricSummary"}, description: Those that min_release_clients clients have reported}
+        failure_shares: {type: object, additionalProperties: {type: number}, description: "The share of the reported rounds that failed, by reason"}
         release: {$ref: "#/components/schemas/Release"}
         locales: {type: array, items: {$ref: "#/components/schemas/LocaleShare"}, description: "The hints of at least 20 distinct clients, largest first"}
         transition: {$ref: "#/components/schemas/Transition"}
@@ -797,6 +841,42 @@ components:
         served_loss: {type: [number, "null"]}
         local_loss: {type: [number, "null"]}
         worse_than_local_share: {type: [number, "null"]}
+        metrics: {type: object, additionalProperties: {type: number}, description: The mean of each metric}
+    MetricSummary:
+      type: object
+      properties:
+        mean: {type: number, description: Each client has the same weight}
+        standard_error: {type: number}
+        client_count: {type: integer, description: The clients that mean represents}
+    MetricDefinition:
+      type: [object, string]
+      description: A string is the name of a metric with the default range
+      properties:
+        name: {type: string}
+        min: {type: number, default: 0}
+        max: {type: number, default: 1}
+    MetricsReport:
+      type: object
+      required: [ticket]
+      properties:
+        ticket: {type: string, description: The value of Acfl-Metrics-Ticket}
+        metrics: {type: object, additionalProperties: {type: object, properties: {sum: {type: number}, count: {type: integer, minimum: 0}}}}
+        failure: {type: string, enum: [signature, download, evaluation, training, storage, upload]}
+    ClientTaskList:
+      type: object
+      properties:
+        tasks: {type: array, items: {$ref: "#/components/schemas/ClientTask"}}
+    ClientTask:
+      type: object
+      properties:
+        name: {type: string}
+        task_id: {type: string}
+        model_id: {type: string, description: "Equal for tasks with the same initial model and options, such as the arms of an A/B test"}
+    Pacing:
+      type: object
+      properties:
+        min_upload_interval_s: {type: number, minimum: 0, description: At most a quarter of grouping.retire_after_s}
+        max_group_updates_per_hour: {type: number, minimum: 0, description: Divided equally among the reachable voters; 0 means no fixed limit}
     EventList:
       type: object
       properties:
@@ -836,6 +916,11 @@ components:
         reviewer_paused: {type: boolean}
         grouping: {type: object, description: "The keys of the configuration file's [grouping] section"}
         quota: {$ref: "#/components/schemas/Quota"}
+        pacing: {$ref: "#/components/schemas/Pacing"}
+        eligibility: {type: array, items: {type: string}, description: "Comparisons that a client's attributes must all meet, such as app_version >= 5.2"}
+        traffic_share: {type: number, minimum: 0, maximum: 1, default: 1, description: "The share of the clients that train, by a hash of the ID"}
+        traffic_offset: {type: number, minimum: 0, maximum: 1, description: The start of that range of the hash}
+        metrics: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/MetricDefinition"}}
         ended: {type: boolean, description: Check-ins and new updates are refused with task_ended}
         audit: {type: boolean, description: "The task has working models. It can only change to false, which deletes them"}
     Transition:

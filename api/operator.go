@@ -25,6 +25,7 @@ type Group struct {
 	ReleasedVersion uint64 `json:"released_version"`
 	Pinned          bool   `json:"pinned"`
 	GroupStatistics
+	GroupFleet
 	Release Release `json:"release"`
 	// Locales has the locales that enough distinct clients have sent, largest first.
 	Locales []LocaleShare `json:"locales,omitempty"`
@@ -89,6 +90,8 @@ type GroupSample struct {
 	ServedLoss          *float64 `json:"served_loss"`
 	LocalLoss           *float64 `json:"local_loss"`
 	WorseThanLocalShare *float64 `json:"worse_than_local_share"`
+	// Metrics has the Mean of each of GroupFleet.Metrics.
+	Metrics map[string]float64 `json:"metrics,omitempty"`
 }
 
 // EventType names a kind of event, and the operation that causes it.
@@ -177,6 +180,13 @@ type Settings struct {
 	// Grouping has the keys of the [grouping] section of the configuration file.
 	Grouping json.RawMessage `json:"grouping"`
 	Quota    Quota           `json:"quota"`
+	Pacing   Pacing          `json:"pacing"`
+	// Eligibility lists comparisons that the attributes of a client must all meet, such as "app_version >= 5.2".
+	Eligibility []string `json:"eligibility"`
+	// A client is selected if the hash of its ID, from 0 to 1, is within TrafficShare above TrafficOffset.
+	TrafficShare  float64            `json:"traffic_share"`
+	TrafficOffset float64            `json:"traffic_offset"`
+	Metrics       []MetricDefinition `json:"metrics"`
 	// Ended makes the task refuse check-ins and new updates with CodeTaskEnded.
 	Ended bool `json:"ended"`
 	// Audit is true if the task has working models. It can only change to false, which deletes them.

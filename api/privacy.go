@@ -1,9 +1,5 @@
 package api
 
-// HeaderNextUpload is in the reply to a check-in if a private task has already accepted the client's update of the
-// current window. It is the number of seconds after which the client should run its next round.
-const HeaderNextUpload = "Acfl-Next-Upload"
-
 // The fixed terms of a private task's guarantee.
 const (
 	PrivacyDelta         = 1e-10

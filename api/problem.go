@@ -101,7 +101,7 @@ type Problem struct {
 	Status int    `json:"status"`
 	Code   Code   `json:"code"`
 	Detail string `json:"detail"`
-	// NextUploadSeconds is set with CodeWindowExhausted. See HeaderNextUpload.
+	// NextUploadSeconds is as HeaderNextUpload. A client does not retry a request whose refusal has it.
 	NextUploadSeconds uint64 `json:"next_upload_s,omitempty"`
 }
 

@@ -53,6 +53,16 @@ func printSettings(output io.Writer, result settingsResult) {
 	fmt.Fprintf(output, "audit\t%t\n", result.Audit)
 	fmt.Fprintf(output, "quota.max_check_ins_per_second\t%g\n", result.Quota.MaxCheckInsPerSecond)
 	fmt.Fprintf(output, "quota.max_updates_per_second\t%g\n", result.Quota.MaxUpdatesPerSecond)
+	fmt.Fprintf(output, "pacing.min_upload_interval_s\t%g\n", result.Pacing.MinUploadIntervalSeconds)
+	fmt.Fprintf(output, "pacing.max_group_updates_per_hour\t%g\n", result.Pacing.MaxGroupUpdatesPerHour)
+	fmt.Fprintf(output, "traffic_share\t%g\ntraffic_offset\t%g\n", result.TrafficShare, result.TrafficOffset)
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	// Decoded JSON encodes again.
+	fmt.Fprint(output, "eligibility\t")
+	_ = encoder.Encode(result.Eligibility)
+	fmt.Fprint(output, "metrics\t")
+	_ = encoder.Encode(result.Metrics)
 	for _, key := range slices.Sorted(maps.Keys(result.grouping)) {
 		fmt.Fprintf(output, "grouping.%s\t%s\n", key, result.grouping[key])
 	}

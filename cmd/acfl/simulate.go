@@ -36,6 +36,7 @@ type simulation struct {
 	epochSeconds, uncheckedShare             float64
 	wrongMergeCount                          uint
 	deploysOffers                            bool
+	isUnpaced                                bool
 	encoding                                 string
 	grouping                                 grouping.Config
 	isInProcess, hasBaselines, hasComparison bool
@@ -92,6 +93,7 @@ unless --workload or --images names one. docs/simulation.md defines the files an
 	flags.Float64Var(&s.epochSeconds, "epoch-seconds", simulate.DefaultEpochSeconds, "simulated time between epochs")
 	flags.Float64Var(&s.uncheckedShare, "unchecked-share", 0, "share of clients that take no part in the release check")
 	flags.BoolVar(&s.deploysOffers, "deploy-offers", false, "turn the device rule off: each client deploys what it is offered")
+	flags.BoolVar(&s.isUnpaced, "no-pacing", false, "turn pacing off: each client trains at every check-in, without asking first")
 	flags.UintVar(&s.wrongMergeCount, "wrong-merges", 0, "times that an operator merges unrelated groups in the second half of the trace")
 	flags.Float64Var(&absenceDays, "absence-days", 0, "days inserted in the middle of the trace, in which every fourth community is silent")
 	flags.StringVar(&s.encoding, "encoding", "", "wire encoding: f32, f16, bf16, i8 or packed (default: the client library's)")
@@ -152,7 +154,7 @@ func (s *simulation) runSimulation(ctx context.Context, w *workload.Workload, lo
 		backend = cluster
 	}
 	run, err := simulate.Replay(ctx, population, backend, simulate.ReplayOptions{
-		EpochSeconds: s.epochSeconds, UncheckedShare: s.uncheckedShare, DeploysOffers: s.deploysOffers,
+		EpochSeconds: s.epochSeconds, UncheckedShare: s.uncheckedShare, DeploysOffers: s.deploysOffers, IsPaced: !s.isUnpaced,
 		WrongMergeCount: int(s.wrongMergeCount), HasLossHistories: true, OnEpoch: simulate.NewProgressPrinter(ctx, backend, log),
 	})
 	if err != nil {

@@ -1,10 +1,14 @@
 package epoch
 
 import (
+	"encoding/json"
 	"time"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/metric"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
@@ -22,10 +26,30 @@ func (e *sealedEpoch) addHistory(publish *ledgerpb.Publish, now time.Time) error
 			return err
 		}
 		statistics := seed.Summarize(catalog.ConvertToSeconds(e.view.GetSealedTaskTime()))
+		metrics, err := encodeMetrics(record, e.state.Settings.Metrics)
+		if err != nil {
+			return err
+		}
 		publish.Samples = append(publish.Samples, &ledgerpb.GroupSample{
-			Group: record.Id, UnixMilliseconds: now.UnixMilli(), Support: statistics.Support,
+			Group: record.Id, UnixMilliseconds: now.UnixMilli(), Support: statistics.Support, Metrics: metrics,
 			ServedLoss: statistics.ServedLoss, LocalLoss: statistics.LocalLoss, WorseThanLocalShare: statistics.WorseThanLocalShare,
 		})
 	}
 	return nil
+}
+
+// encodeMetrics returns GroupSample.Metrics for the group of record.
+func encodeMetrics(record *ledgerpb.Seed, definitions []api.MetricDefinition) ([]byte, error) {
+	if len(definitions) == 0 {
+		return nil, nil
+	}
+	state, err := check.UnmarshalState(record.Check, record.ReleasedVersion)
+	if err != nil {
+		return nil, err
+	}
+	means := map[string]float64{}
+	for name, summary := range metric.SummarizeMetrics(state.Metrics, definitions) {
+		means[name] = summary.Mean
+	}
+	return json.Marshal(means)
 }

@@ -137,6 +137,7 @@ func decodeReports(view *ledger.View) []check.Report {
 				IsForeign: record.Foreign, TaskTime: record.TaskTime,
 			},
 			Client: grouping.ClientKey(record.Client).GetContributorID(), ServedLoss: record.ServedLoss, Losses: record.Losses,
+			Metrics: record.Metrics,
 		}
 	}
 	return reports

@@ -151,6 +151,7 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 		FormerGroup:  previous.FormerGroup,
 		UnblockCount: previous.UnblockCount,
 
+		TaskTimeMilliseconds:        l.view.GetSealedTaskTime(),
 		BlockChangeUnixMilliseconds: previous.BlockChangeUnixMilliseconds,
 	}
 	writeClient(store, l.view.getNamespace(), update.Client, client)

@@ -9,7 +9,16 @@ func buildReportPrefix(epoch uint64) []byte {
 	return append([]byte{reportPrefix}, encodeUint64(epoch)...)
 }
 
-// addReport stores a client's losses in the open epoch, which holds the last report of each client.
+// buildReportKey lets an epoch hold the last losses and the last metrics of each client.
+func buildReportKey(epoch uint64, report *ledgerpb.Report) []byte {
+	key := append(buildReportPrefix(epoch), report.Client...)
+	if len(report.Metrics) > 0 {
+		return append(key, 'm')
+	}
+	return key
+}
+
+// addReport stores a client's losses or metrics in the open epoch.
 func (l *Ledger) addReport(store kv.Store, report *ledgerpb.Report) error {
 	client, err := l.view.ReadClient(store, report.Client)
 	if err != nil {
@@ -18,12 +27,12 @@ func (l *Ledger) addReport(store kv.Store, report *ledgerpb.Report) error {
 	if client.Blocked {
 		return newRejection("the client is blocked")
 	}
-	if !client.HasReported {
+	if !client.HasReported && len(report.Metrics) == 0 {
 		client.HasReported = true
 		writeClient(store, l.view.getNamespace(), report.Client, client)
 		l.clientWrites.recordWrite(report.Client, l.view.Counters.Accepted+1)
 	}
-	writeRecord(store, append(buildReportPrefix(l.view.GetOpenEpoch()), report.Client...), report)
+	writeRecord(store, buildReportKey(l.view.GetOpenEpoch(), report), report)
 	return nil
 }
 
@@ -41,7 +50,7 @@ func (l *Ledger) loadSealedReports(reader kv.Reader) error {
 // deleteSealedReports must precede the end of the seal.
 func (l *Ledger) deleteSealedReports(store kv.Store) {
 	for _, report := range l.view.SealedReports {
-		store.Delete(append(buildReportPrefix(l.view.Control.Sealed.Epoch), report.Client...))
+		store.Delete(buildReportKey(l.view.Control.Sealed.Epoch, report))
 	}
 	l.view.SealedReports = nil
 }

@@ -15,6 +15,8 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/acfl/acfl/internal/learn/metric"
 )
 
 // Fractions are the points of a trial, as shares of the way from the served model to the frozen candidate.
@@ -65,6 +67,8 @@ type Report struct {
 	ServedLoss float32
 	// Losses has Request.CountModels elements.
 	Losses []float32
+	// Metrics, unless empty, is an encoded metric.Report. The report then has no losses.
+	Metrics []byte
 }
 
 // AddReport counts the report, at task time now, in the trial and the measurement that it belongs to.
@@ -139,6 +143,7 @@ func clampLoss(loss float32) float32 {
 func (s *State) EraseClient(client uint64) {
 	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
 	s.TrackedClients = slices.DeleteFunc(s.TrackedClients, func(tracked *TrackedClient) bool { return tracked.Client == client })
+	metric.EraseClient(s.Metrics, client)
 	isErased := func(vote *Vote) bool { return vote.Client == client }
 	if s.Trial != nil {
 		s.Trial.Votes = slices.DeleteFunc(s.Trial.Votes, isErased)
@@ -189,5 +194,6 @@ func (s *State) Restart(version uint64) *State {
 		EvaluatorShare: s.EvaluatorShare, EvaluatorWeight: s.EvaluatorWeight, ReportedAt: s.ReportedAt, MedianLatency: s.MedianLatency,
 		UnreportedSince: s.UnreportedSince, Reporters: s.Reporters, ReportersSince: s.ReportersSince,
 		ConfirmedShare: s.ConfirmedShare, ConfirmedWeight: s.ConfirmedWeight, UnansweredCount: s.UnansweredCount,
+		WeightPerSupport: s.WeightPerSupport,
 	})
 }

@@ -146,9 +146,13 @@ func (p *poll) hasPromisingModel() bool {
 
 // computeDivergenceLimit returns divergedLossShare of the median magnitude of the served losses.
 func (p *poll) computeDivergenceLimit() float64 {
-	losses := make([]float64, len(p.votes))
-	for index, vote := range p.votes {
+	return divergedLossShare * computeMedianLoss(p.votes)
+}
+
+func computeMedianLoss(votes []*Vote) float64 {
+	losses := make([]float64, len(votes))
+	for index, vote := range votes {
 		losses[index] = math.Abs(float64(vote.ServedLoss))
 	}
-	return divergedLossShare * tensor.ComputeMedian(losses)
+	return tensor.ComputeMedian(losses)
 }

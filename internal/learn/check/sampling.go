@@ -72,10 +72,11 @@ func computeRequestProbability(sampledShare, balance float64) float64 {
 	return sampledShare * math.Sqrt(balance)
 }
 
-// RecordRevision lets the next updates outweigh the shares of evaluators if revision shows that the group's clients have changed.
+// RecordRevision ends the group's pacing, and lets the next updates outweigh the shares of evaluators,
+// if revision shows that the group's clients have changed.
 func (s *State) RecordRevision(revision uint64) {
 	if s.EvaluatorRevision != revision {
-		s.EvaluatorRevision = revision
+		s.EvaluatorRevision, s.Progress = revision, nil
 		s.limitEvaluatorMemory()
 	}
 }

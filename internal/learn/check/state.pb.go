@@ -7,7 +7,9 @@
 package check
 
 import (
+	metric "github.com/acfl/acfl/internal/learn/metric"
 	optimizer "github.com/acfl/acfl/internal/learn/optimizer"
+	pacing "github.com/acfl/acfl/internal/learn/pacing"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -120,8 +122,13 @@ type State struct {
 	Gain *Gain `protobuf:"bytes,49,opt,name=gain,proto3" json:"gain,omitempty"`
 	// A sample of the group's clients. Without trials, only it shows whether the group can overfit.
 	TrackedClients []*TrackedClient `protobuf:"bytes,48,rep,name=tracked_clients,json=trackedClients,proto3" json:"tracked_clients,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent until a trial has ended since the group's clients last changed.
+	Progress *pacing.Progress `protobuf:"bytes,120,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The sum of the square roots of the balance weights in the group's support, over that support. 0 stands for 1.
+	WeightPerSupport float64        `protobuf:"fixed64,121,opt,name=weight_per_support,json=weightPerSupport,proto3" json:"weight_per_support,omitempty"`
+	Metrics          []*metric.Mean `protobuf:"bytes,122,rep,name=metrics,proto3" json:"metrics,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -332,6 +339,27 @@ func (x *State) GetGain() *Gain {
 func (x *State) GetTrackedClients() []*TrackedClient {
 	if x != nil {
 		return x.TrackedClients
+	}
+	return nil
+}
+
+func (x *State) GetProgress() *pacing.Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *State) GetWeightPerSupport() float64 {
+	if x != nil {
+		return x.WeightPerSupport
+	}
+	return 0
+}
+
+func (x *State) GetMetrics() []*metric.Mean {
+	if x != nil {
+		return x.Metrics
 	}
 	return nil
 }
@@ -960,7 +988,8 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a$internal/learn/optimizer/state.proto\"\xc7\t\n" +
+	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\xd5\n" +
+	"\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -992,7 +1021,10 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\treporters\x18\x15 \x03(\v2\x14.acfl.check.ReporterR\treporters\x12'\n" +
 	"\x0freporters_since\x18\x16 \x01(\x01R\x0ereportersSince\x12$\n" +
 	"\x04gain\x181 \x01(\v2\x10.acfl.check.GainR\x04gain\x12B\n" +
-	"\x0ftracked_clients\x180 \x03(\v2\x19.acfl.check.TrackedClientR\x0etrackedClientsB\x0e\n" +
+	"\x0ftracked_clients\x180 \x03(\v2\x19.acfl.check.TrackedClientR\x0etrackedClients\x121\n" +
+	"\bprogress\x18x \x01(\v2\x15.acfl.pacing.ProgressR\bprogress\x12,\n" +
+	"\x12weight_per_support\x18y \x01(\x01R\x10weightPerSupport\x12+\n" +
+	"\ametrics\x18z \x03(\v2\x11.acfl.metric.MeanR\ametricsB\x0e\n" +
 	"\f_reported_atB\x13\n" +
 	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100\"\xb7\x01\n" +
 	"\rTrackedClient\x12\x16\n" +
@@ -1084,6 +1116,8 @@ var file_internal_learn_check_state_proto_goTypes = []any{
 	(*Vote)(nil),               // 7: acfl.check.Vote
 	(*Result)(nil),             // 8: acfl.check.Result
 	(*optimizer.Snapshot)(nil), // 9: acfl.optimizer.Snapshot
+	(*pacing.Progress)(nil),    // 10: acfl.pacing.Progress
+	(*metric.Mean)(nil),        // 11: acfl.metric.Mean
 }
 var file_internal_learn_check_state_proto_depIdxs = []int32{
 	4,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
@@ -1093,14 +1127,16 @@ var file_internal_learn_check_state_proto_depIdxs = []int32{
 	3,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
 	6,  // 5: acfl.check.State.gain:type_name -> acfl.check.Gain
 	2,  // 6: acfl.check.State.tracked_clients:type_name -> acfl.check.TrackedClient
-	7,  // 7: acfl.check.Trial.votes:type_name -> acfl.check.Vote
-	7,  // 8: acfl.check.Gain.votes:type_name -> acfl.check.Vote
-	0,  // 9: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 7: acfl.check.State.progress:type_name -> acfl.pacing.Progress
+	11, // 8: acfl.check.State.metrics:type_name -> acfl.metric.Mean
+	7,  // 9: acfl.check.Trial.votes:type_name -> acfl.check.Vote
+	7,  // 10: acfl.check.Gain.votes:type_name -> acfl.check.Vote
+	0,  // 11: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_check_state_proto_init() }

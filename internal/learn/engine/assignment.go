@@ -35,7 +35,24 @@ func (r *Router) AssignApplicant(deployment Deployment, applicant check.Applican
 	if assignment.Base.IsEvaluator = !applicant.OnlyTrains; applicant.OnlyTrains || !isSampled {
 		return assignment
 	}
-	request := group.Check.BuildRequest(id, applicant.Client, s.TaskTime)
+	return r.addRequest(assignment, deployment, applicant.Client)
+}
+
+// AssignReporter returns the assignment of a client without a signature that offers to evaluate. It does not train,
+// and reports only if the trial of its last group needs that.
+func (r *Router) AssignReporter(deployment Deployment, applicant check.Applicant) Assignment {
+	state := r.state.Groups[deployment.Group].Check
+	share := state.ComputeSampledShare(r.traffic)
+	if !applicant.IsSampled(share) || !state.NeedsReport(applicant.Client, share, r.state.TaskTime) {
+		return Assignment{}
+	}
+	return r.addRequest(Assignment{}, deployment, applicant.Client)
+}
+
+// addRequest returns assignment with the evaluations that lack a report of client.
+func (r *Router) addRequest(assignment Assignment, deployment Deployment, client uint64) Assignment {
+	s, group := r.state, r.state.Groups[deployment.Group]
+	request := group.Check.BuildRequest(deployment.Group, client, s.TaskTime)
 	request.IsForeign = deployment.isForeign
 	if assignment.Request = &request; request.Trial != 0 {
 		assignment.Models = group.listTrialPoints()

@@ -7,6 +7,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/pacing"
 	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
@@ -18,6 +19,8 @@ type Router struct {
 	state    *State
 	traffic  check.Traffic
 	registry registry.Registry
+	// pacing has an element for each group.
+	pacing map[uint64]pacing.Group
 }
 
 // NewRouter reads the regions of the registry.
@@ -26,7 +29,7 @@ func (s *State) NewRouter(ctx context.Context) (*Router, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Router{state: s, traffic: s.measureTraffic(), registry: loaded}, nil
+	return &Router{state: s, traffic: s.measureTraffic(), registry: loaded, pacing: s.listPacingGroups()}, nil
 }
 
 // Deployment is the answer to the check-in of a client of Group.

@@ -67,8 +67,13 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 		state.RecordUpdate(e.updates[index].IsEvaluator, e.updates[index].GetWeight())
 	}
 	state.RecordEpoch(e.traffic, len(indexes), e.taskTime-e.previous.TaskTime, e.taskTime)
+	e.recordSize(seed, state)
 	for _, report := range e.reports[seed.ID] {
-		state.AddReport(report, e.previous.TaskTime)
+		if len(report.Metrics) == 0 {
+			state.AddReport(report, e.previous.TaskTime)
+		} else {
+			e.recordMetrics(state, report)
+		}
 	}
 	e.confirmOffers(seed.ID, state)
 	if state.CandidateVersion == e.version {
@@ -79,6 +84,8 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	e.stepGain(seed, group, population)
 	if trial := state.Trial; trial != nil {
 		if result := state.DecideTrial(population, e.version, e.taskTime); result != nil {
+			releasedCount := seed.GetState().Aggregator.ReleasedUpdateCount
+			state.Progress = state.Progress.RecordTrial(trial.ComputeRelativeGain(result), releasedCount, e.taskTime)
 			if err := e.applyResult(ctx, seed, group, trial, result); err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/acfl/acfl/internal/base/bufferpool"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/learn/pacing"
 	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/serve/ticket"
 	"github.com/acfl/acfl/internal/storage/catalog"
@@ -24,10 +25,13 @@ const (
 	votersPerLeaderCostFactor = 6
 )
 
-// CheckIn returns the group that is nearest to the client's signature, and the model to deploy.
+// CheckIn returns the client's group and the model to deploy, and invites or defers the client. It writes nothing.
 func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (api.CheckInReply, error) {
-	// A blocked client uses no quota, and is refused below.
-	if err := c.checkCheckInQuota(func(limiter *rate.Limiter) bool { return c.checkLocalBlock(request.ClientID) != nil || limiter.Allow() }); err != nil {
+	stage := c.getStage(request)
+	// A blocked client uses no quota, and is refused below. An invited one has used it already.
+	if err := c.checkCheckInQuota(func(limiter *rate.Limiter) bool {
+		return stage == pacing.StageInvited || c.checkLocalBlock(request.ClientID) != nil || limiter.Allow()
+	}); err != nil {
 		return api.CheckInReply{}, err
 	}
 	ctx, end := c.beginRequest(ctx, request.Body)
@@ -50,9 +54,6 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 		return api.CheckInReply{}, err
 	}
 	reply := api.CheckInReply{LastSequence: client.Sequence, SettingsVersion: state.View.Catalog.SettingsVersion, Cost: c.computeCost()}
-	if view := c.Ledger.GetView(); view.IsWindowExhausted(client) {
-		reply.NextUploadSeconds = computeNextUploadSeconds(view, request.ClientID)
-	}
 	locale, err := normalizeLocale(request.Locale)
 	if err != nil {
 		return api.CheckInReply{}, err
@@ -62,29 +63,47 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 		return api.CheckInReply{}, err
 	}
 	reply.Model, err = c.Catalog.GetDeployedModel(ctx, state, deployment, request.Encoding)
+	if err != nil {
+		return api.CheckInReply{}, err
+	}
+	if err := c.paceClient(&reply, state, request, client, deployment.Group, stage); err != nil {
+		return api.CheckInReply{}, err
+	}
 	// A packed model is relative to the base that the client holds for the offer.
 	formatURL := func(model engine.Vector) string {
 		return api.FormatModelURL(state.FormatModelName(model, request.Encoding), reply.BaseName)
 	}
-	reply.ModelGroup, reply.Offer = deployment.GetModelGroup(), deployment.DescribeOffer(deployment.Assignment, formatURL)
-	if err != nil || len(request.Body) == 0 {
+	isEligible := reply.Deferral != api.DeferralIneligible
+	var assignment engine.Assignment
+	if isEligible {
+		assignment = c.assignModels(state, request, client, deployment)
+	}
+	reply.ModelGroup, reply.Offer = deployment.GetModelGroup(), deployment.DescribeOffer(assignment, formatURL)
+	reply.Evaluation, err = c.buildEvaluationRequest(state, assignment, request.ClientID, formatURL)
+	if err != nil || len(request.Body) == 0 || !isEligible {
 		return reply, err
 	}
 	c.deployments.WithLabelValues(formatSource(deployment)).Inc()
-	assignment := deployment.Assignment
-	// Reported losses have no noise, so a private task issues no evaluation ticket.
-	if (request.IsEvaluator || request.Decides) && state.Privacy == nil {
-		assignment = state.Router.AssignApplicant(deployment, c.newApplicant(state, request, client))
-		reply.Offer = deployment.DescribeOffer(assignment, formatURL)
-	}
-	if reply.Evaluation, err = c.buildEvaluationRequest(state, assignment, request.ClientID, formatURL); err != nil {
-		return api.CheckInReply{}, err
-	}
 	reply.Ticket, err = c.issueTicket(state, assignment.Base, request.ClientID)
 	if locale != "" {
 		reply.Ticket += ticketLocaleSeparator + locale
 	}
 	return reply, err
+}
+
+// assignModels returns what an eligible client trains from and evaluates. Reported losses have no noise, so a private task requests none.
+func (c *Coordinator) assignModels(
+	state *catalog.State, request api.CheckInRequest, client *ledgerpb.Client, deployment engine.Deployment,
+) engine.Assignment {
+	switch hasSignature, isPrivate := len(request.Body) > 0, state.Privacy != nil; {
+	case hasSignature && (request.IsEvaluator || request.Decides) && !isPrivate:
+		return state.Router.AssignApplicant(deployment, c.newApplicant(state, request, client))
+	case hasSignature:
+		return deployment.Assignment
+	case request.IsEvaluator && client.Group != 0 && !isPrivate:
+		return state.Router.AssignReporter(deployment, c.newApplicant(state, request, client))
+	}
+	return engine.Assignment{}
 }
 
 // selectDeployment returns the group and the models of the client whose check-in has that locale.

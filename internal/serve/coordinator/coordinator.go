@@ -22,6 +22,7 @@ import (
 	"github.com/acfl/acfl/internal/epoch"
 	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/pacing"
 	"github.com/acfl/acfl/internal/serve/ticket"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/storage/payload"
@@ -72,6 +73,9 @@ type Coordinator struct {
 	queue          *requestQueue
 	quotaRefusals  prometheus.Counter
 	deployments    *prometheus.CounterVec
+	pacer          pacing.Pacer
+	startTime      time.Time
+	deferrals      *prometheus.CounterVec
 	checkInLimiter atomic.Pointer[rate.Limiter]
 	// requestsInFlight counts the check-ins and uploads in progress, and requestLoad weighs them by size.
 	requestsInFlight, requestLoad atomic.Int64
@@ -94,6 +98,10 @@ func New(options Options) *Coordinator {
 	coordinator.deployments = promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "acfl_deployments_total", Help: "Check-ins with a signature, by the model that they returned: the group's own, a substitute or the initial one.",
 	}, []string{"source"})
+	coordinator.startTime = time.Now()
+	coordinator.deferrals = promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "acfl_deferrals_total", Help: "Check-ins that this node deferred, by reason.",
+	}, []string{"reason"})
 	options.Registerer.MustRegister(metricsCollector{coordinator})
 	return coordinator
 }

@@ -250,7 +250,7 @@ func listAssignments(prefix string, object json.RawMessage) (assignments []strin
 	var fields map[string]json.RawMessage
 	_ = json.Unmarshal(object, &fields) // The operation was validated before it became an event.
 	for _, key := range slices.Sorted(maps.Keys(fields)) {
-		if key == "grouping" {
+		if key == "grouping" || key == "pacing" {
 			assignments = append(assignments, listAssignments(key+".", fields[key])...)
 			continue
 		}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"math"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/metric"
 	"github.com/acfl/acfl/internal/serve/ticket"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
@@ -62,6 +64,47 @@ func (c *Coordinator) ReportEvaluation(ctx context.Context, clientID string, rep
 		return api.NewProblem(api.CodeInvalidRequest, "losses has %d elements, expected one for each of the %d models of %s",
 			len(report.Losses), evaluation.CountModels(), api.HeaderEvaluationURLs)
 	}
+	record := &ledgerpb.Report{
+		Group: evaluation.Group, Trial: evaluation.Trial, RunnerUp: evaluation.RunnerUp,
+		IncludesHead: evaluation.IncludesHead, Foreign: evaluation.IsForeign, TaskTime: evaluation.TaskTime, ServedLoss: convertLoss(report.ServedLoss),
+	}
+	for _, loss := range report.Losses {
+		record.Losses = append(record.Losses, convertLoss(loss))
+	}
+	return c.proposeReport(ctx, clientID, record)
+}
+
+// ReportMetrics returns once the ledger holds a client's metrics, or the reason for which its round failed.
+func (c *Coordinator) ReportMetrics(ctx context.Context, clientID string, report api.MetricsReport) error {
+	ctx, end := c.beginRequest(ctx, nil)
+	defer end()
+	state, err := c.getLocalState(ctx, 0)
+	if err != nil {
+		return err
+	}
+	request, err := c.TicketKeys.VerifyMetrics(report.Ticket, state.Task.ID, clientID)
+	if err != nil {
+		return api.NewProblem(api.CodeInvalidTicket, "ticket must be the value of %s: %v", api.HeaderMetricsTicket, err)
+	}
+	if err := c.checkTicketAge(request.IssueTimeUnixSeconds); err != nil {
+		return err
+	}
+	// The check-in's node can have had newer settings.
+	if state, err = c.getLocalState(ctx, request.Version); err != nil {
+		return err
+	}
+	parsed, err := metric.ParseReport(report, state.Settings.Metrics)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(parsed)
+	if err != nil {
+		return err
+	}
+	return c.proposeReport(ctx, clientID, &ledgerpb.Report{Group: state.View.ResolveGroup(request.Group).GetId(), Metrics: encoded})
+}
+
+func (c *Coordinator) proposeReport(ctx context.Context, clientID string, record *ledgerpb.Report) error {
 	// The ledger knows only this task's blocks. One that this node finds may have been lifted.
 	if c.checkLocalBlock(clientID) != nil {
 		_, err := c.readView(ctx)
@@ -69,14 +112,8 @@ func (c *Coordinator) ReportEvaluation(ctx context.Context, clientID string, rep
 			return err
 		}
 	}
-	record := &ledgerpb.Report{
-		Client: computeClientKey(clientID), Group: evaluation.Group, Trial: evaluation.Trial, RunnerUp: evaluation.RunnerUp,
-		IncludesHead: evaluation.IncludesHead, Foreign: evaluation.IsForeign, TaskTime: evaluation.TaskTime, ServedLoss: convertLoss(report.ServedLoss),
-	}
-	for _, loss := range report.Losses {
-		record.Losses = append(record.Losses, convertLoss(loss))
-	}
-	err = c.Ledger.ProposeReport(ctx, record)
+	record.Client = computeClientKey(clientID)
+	err := c.Ledger.ProposeReport(ctx, record)
 	if errors.Is(err, ledger.ErrRejected) {
 		return newBlockedProblem()
 	}

@@ -40,6 +40,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	emit("acfl_disk_group_limit", "The number of groups that the disks can carry.", gauge, float64(c.Capacity.GetPlan(state).CountMaxGroups()), nil)
+	fleets := describeFleets(state)
 	for _, seed := range state.Pool.ListSeeds() {
 		if seed.Spare {
 			continue
@@ -59,6 +60,15 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		emitGroup("acfl_group_served_loss", "Mean held-out loss under the served model.", statistics.ServedLoss)
 		emitGroup("acfl_group_local_loss", "Mean held-out loss under local training.", statistics.LocalLoss)
 		emitGroup("acfl_group_worse_than_local_share", "Share of clients that do worse than local training.", statistics.WorseThanLocalShare)
+		fleet, group := fleets[seed.ID], strconv.FormatUint(seed.ID, 10)
+		emitGroup("acfl_group_active_clients", "Estimated number of the group's clients that have not departed.", new(float64(fleet.ActiveClientCount)))
+		emitGroup("acfl_group_upload_interval_seconds", "Time for which a client of a converged group is deferred.", &fleet.UploadIntervalSeconds)
+		for name, summary := range fleet.Metrics {
+			emit("acfl_group_metric", "Mean of a declared metric over the group's clients.", gauge, summary.Mean, prometheus.Labels{"group": group, "metric": name})
+		}
+		for reason, share := range fleet.FailureShares {
+			emit("acfl_group_failure_share", "Share of the reported rounds that failed.", gauge, share, prometheus.Labels{"group": group, "reason": string(reason)})
+		}
 		release := state.DescribeRelease(seed.ID)
 		emit("acfl_group_release_state", "1 for the state of the group's release check.", gauge, 1, prometheus.Labels{"group": strconv.FormatUint(seed.ID, 10), "state": string(release.State)})
 		emitGroup("acfl_group_held_candidates", "Candidates that were worse than the served model, since the last one that passed.", new(float64(release.HeldCount)))

@@ -24,16 +24,21 @@ func (c *Coordinator) ListGroups(ctx context.Context) (api.GroupList, error) {
 		return api.GroupList{}, err
 	}
 	list := state.ListGroups(func(group uint64) uint64 { return state.View.FindSeed(group).AppliedUpdateCount })
-	positions := state.Pool.ComputeMapPositions()
+	positions, fleets := state.Pool.ComputeMapPositions(), describeFleets(state)
 	for index := range list.Groups {
 		group := &list.Groups[index]
 		label := state.View.GetLabel(group.ID)
+		group.GroupFleet = fleets[group.ID]
 		group.ShortID, group.Name, group.MapPosition = label.ShortID, label.Name, positions[group.ID]
 		for checkpointIndex, checkpoint := range group.Checkpoints {
 			group.Checkpoints[checkpointIndex].MergedLabel = state.View.GetLabel(checkpoint.MergedGroup)
 		}
 	}
 	return list, nil
+}
+
+func describeFleets(state *catalog.State) map[uint64]api.GroupFleet {
+	return state.DescribeFleets(state.View.Counters.CountActiveClients(), state.Settings.Metrics)
 }
 
 // GetGroupHistory returns the samples and releases of a group that is or was live.
@@ -69,6 +74,7 @@ func convertSamples(records []*ledgerpb.GroupSample) []api.GroupSample {
 			AppliedUpdateCount: record.AppliedUpdateCount, ReleaseCount: record.ReleaseCount, Support: record.Support,
 			ServedLoss: record.ServedLoss, LocalLoss: record.LocalLoss, WorseThanLocalShare: record.WorseThanLocalShare,
 		}
+		_ = json.Unmarshal(record.Metrics, &samples[index].Metrics) // A sample without metrics has no JSON.
 	}
 	return samples
 }
@@ -145,7 +151,13 @@ func (c *Coordinator) GetSettings(ctx context.Context) (api.Settings, error) {
 		return api.Settings{}, err
 	}
 	groupingSettings, err := json.Marshal(state.Settings.Grouping)
+	eligibility := []string{}
+	for _, comparison := range state.Settings.Eligibility {
+		eligibility = append(eligibility, comparison.String())
+	}
 	return api.Settings{
+		Pacing: state.Settings.Pacing, Eligibility: eligibility, Metrics: append([]api.MetricDefinition{}, state.Settings.Metrics...),
+		TrafficShare: state.Settings.GetTrafficShare(), TrafficOffset: state.Settings.TrafficOffset,
 		ClientConfig: state.Settings.ClientConfig, ReviewerPaused: state.Settings.ReviewerPaused, Grouping: groupingSettings,
 		Quota: state.Settings.Quota, Ended: state.Settings.Ended, Audit: state.Settings.Audit,
 	}, err

@@ -2,14 +2,18 @@ package coordinator
 
 import (
 	"math"
+	"math/rand/v2"
 
 	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/api"
 )
 
+// These bound the delay after a check-in beyond the quota. It does not follow the backlog, which requests without a token could raise.
+const minQuotaDelaySeconds, maxQuotaDelaySeconds = 60, 600
+
 // newQuotaProblem has status 429, since every other node would refuse too.
-func (c *Coordinator) newQuotaProblem(key string) error {
+func (c *Coordinator) newQuotaProblem(key string) *api.Problem {
 	c.quotaRefusals.Inc()
 	return api.NewProblem(api.CodeRateLimited, "task %q exceeds its setting quota.%s", c.TaskName, key)
 }
@@ -36,7 +40,9 @@ func (c *Coordinator) checkCheckInQuota(isAllowed func(*rate.Limiter) bool) erro
 		c.checkInLimiter.Store(limiter)
 	}
 	if !isAllowed(limiter) {
-		return c.newQuotaProblem("max_check_ins_per_second")
+		problem := c.newQuotaProblem("max_check_ins_per_second")
+		problem.NextUploadSeconds = minQuotaDelaySeconds + rand.Uint64N(maxQuotaDelaySeconds-minQuotaDelaySeconds)
+		return problem
 	}
 	return nil
 }

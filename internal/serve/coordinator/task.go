@@ -16,6 +16,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/metric"
 	"github.com/acfl/acfl/internal/learn/privacy"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/storage/catalog"
@@ -46,6 +47,7 @@ func (c *Coordinator) GetTask(ctx context.Context) (api.Task, error) {
 		ClientConfig:    state.Settings.ClientConfig,
 		SettingsVersion: state.View.Catalog.SettingsVersion,
 		Privacy:         state.Task.Privacy,
+		Metrics:         metric.ListNames(state.Settings.Metrics),
 		Format:          state.Task.Format,
 	}, nil
 }

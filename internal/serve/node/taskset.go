@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -120,6 +121,25 @@ func (n *Node) ListTasks(ctx context.Context) (api.TaskList, error) {
 		})
 	}
 	return list, err
+}
+
+// ListClientTasks returns the tasks that a client with those attributes may train for.
+func (n *Node) ListClientTasks(ctx context.Context, clientID string, attributes url.Values) (api.ClientTaskList, error) {
+	tasks, err := n.readTasks(ctx)
+	if err != nil {
+		return api.ClientTaskList{}, err
+	}
+	list := api.ClientTaskList{Tasks: []api.ClientTask{}}
+	for _, task := range tasks {
+		description, isEligible, err := task.coordinator.DescribeClientTask(clientID, attributes)
+		if err != nil {
+			return api.ClientTaskList{}, err
+		}
+		if isEligible {
+			list.Tasks = append(list.Tasks, description)
+		}
+	}
+	return list, nil
 }
 
 // CreateTask is coordinator.Coordinator.CreateTask for the task called name, which it adds if necessary.

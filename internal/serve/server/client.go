@@ -2,6 +2,7 @@ package server
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/acfl/acfl/api"
 )
@@ -25,6 +26,11 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	if err := e.parseEvaluationHeaders(&request); err != nil {
 		return err
 	}
+	if request.Attributes, err = e.parseAttributes(); err != nil {
+		return err
+	}
+	request.Invitation = e.request.Header.Get(api.HeaderInvitation)
+	request.PrefersMinimal = strings.Contains(e.request.Header.Get("Prefer"), api.PreferMinimal)
 	maxBytes, err := e.coordinator.AdmitCheckIn(e.ctx, e.clientID)
 	if err != nil {
 		return err
@@ -43,12 +49,8 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	if err != nil {
 		return err
 	}
-	if reply.Ticket != "" {
-		e.Header().Set(api.HeaderTicket, reply.Ticket)
-	}
-	if reply.NextUploadSeconds > 0 {
-		e.setIntegerHeader(api.HeaderNextUpload, reply.NextUploadSeconds)
-	}
+	e.setOptionalHeader(api.HeaderTicket, reply.Ticket)
+	e.setPacingHeaders(reply)
 	if reply.ModelGroup != reply.Group {
 		e.setIntegerHeader(api.HeaderModelGroup, reply.ModelGroup)
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"strings"
 
 	"github.com/acfl/acfl/api"
@@ -34,30 +35,43 @@ func (e *exchange) parseEvaluationHeaders(request *api.CheckInRequest) error {
 	return cmp.Or(errs[:]...)
 }
 
-func (e *exchange) setEvaluationHeaders(request api.EvaluationRequest, offer api.Offer) {
-	for name, value := range map[string]string{
-		api.HeaderEvaluationTicket: request.Ticket, api.HeaderEvaluationURLs: strings.Join(request.URLs, " "), api.HeaderTrainingURL: request.TrainingURL,
-		api.HeaderEntry: offer.Entry, api.HeaderHeadURL: offer.HeadURL, api.HeaderHeadEntry: offer.HeadEntry, api.HeaderReceived: offer.Received,
-	} {
-		if value != "" {
-			e.Header().Set(name, value)
-		}
+func (e *exchange) setOptionalHeader(name, value string) {
+	if value != "" {
+		e.Header().Set(name, value)
 	}
+}
+
+func (e *exchange) setEvaluationHeaders(request api.EvaluationRequest, offer api.Offer) {
+	e.setOptionalHeader(api.HeaderEvaluationTicket, request.Ticket)
+	e.setOptionalHeader(api.HeaderEvaluationURLs, strings.Join(request.URLs, " "))
+	e.setOptionalHeader(api.HeaderTrainingURL, request.TrainingURL)
+	e.setOptionalHeader(api.HeaderEntry, offer.Entry)
+	e.setOptionalHeader(api.HeaderHeadURL, offer.HeadURL)
+	e.setOptionalHeader(api.HeaderHeadEntry, offer.HeadEntry)
+	e.setOptionalHeader(api.HeaderReceived, offer.Received)
 	if offer.IsIncumbentWithdrawn {
 		e.Header().Set(api.HeaderWithdrawn, api.HeaderTrue)
 	}
 }
 
-// reportEvaluation is shed like a check-in, since another client can report instead.
 func (s *Server) reportEvaluation(e *exchange) error {
+	return handleReport(s, e, api.MaxEvaluationReportBytes, e.coordinator.ReportEvaluation)
+}
+
+func (s *Server) reportMetrics(e *exchange) error {
+	return handleReport(s, e, api.MaxMetricsReportBytes, e.coordinator.ReportMetrics)
+}
+
+// handleReport sheds a report like a check-in, since another client can report instead.
+func handleReport[Report any](s *Server, e *exchange, maxBytes int64, submit func(context.Context, string, Report) error) error {
 	if _, err := e.coordinator.AdmitCheckIn(e.ctx, e.clientID); err != nil {
 		return err
 	}
-	return e.handleBody(s.clientBodies, api.MaxEvaluationReportBytes, func(body []byte) error {
-		var report api.EvaluationReport
+	return e.handleBody(s.clientBodies, maxBytes, func(body []byte) error {
+		var report Report
 		if err := decodeJSON(body, &report); err != nil {
 			return err
 		}
-		return e.writeNoContent(e.coordinator.ReportEvaluation(e.ctx, e.clientID, report))
+		return e.writeNoContent(submit(e.ctx, e.clientID, report))
 	})
 }

@@ -99,7 +99,8 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 		return r.handle(e)
 	}
 	// Most refusals of an overloaded node are these, and verifying a token would be their main cost.
-	if r.name == checkInRouteName {
+	// An invited client has passed them once, and has computed its signature since.
+	if r.name == checkInRouteName && e.request.Header.Get(api.HeaderInvitation) == "" {
 		if err := s.tasks.ShedCheckIn(e.taskName); err != nil {
 			// Repeated refusals would make an anonymous HTTP/2 connection count as stalled, so its second one authenticates it.
 			if getConnectionRecord(e.ctx).countAnonymousRefusal() > 1 {

@@ -44,7 +44,7 @@ var (
 )
 
 // clusterRouteNames are the routes that need a token, but no existing task.
-var clusterRouteNames = []string{"list_tasks", "create_task", "restore_backup", "delete_task"}
+var clusterRouteNames = []string{"list_tasks", "list_client_tasks", "create_task", "restore_backup", "delete_task"}
 
 // listAPIRoutes returns the routes of api/openapi.yaml.
 func (s *Server) listAPIRoutes() []route {
@@ -53,6 +53,8 @@ func (s *Server) listAPIRoutes() []route {
 		{"get_reference", "GET /v1/task/reference", modelRoles, s.getReference},
 		{checkInRouteName, "POST /v1/clients/{client_id}/checkins", clientRoles, s.checkIn},
 		{"report_evaluation", "POST /v1/clients/{client_id}/evaluations", clientRoles, s.reportEvaluation},
+		{"report_metrics", "POST /v1/clients/{client_id}/metrics", clientRoles, s.reportMetrics},
+		{"list_client_tasks", "GET /v1/clients/{client_id}/tasks", clientRoles, s.listClientTasks},
 		{"get_frozen_tensors", "GET /v1/task/frozen", modelRoles, s.getFrozenTensors},
 		{"upload", "PUT /v1/clients/{client_id}/updates/{sequence}", clientRoles, s.uploadUpdate},
 		{"get_latest_receipt", "GET /v1/clients/{client_id}/updates/latest", clientRoles, s.getLatestReceipt},

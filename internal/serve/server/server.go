@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,7 @@ type TaskSet interface {
 	ProbeMembers(ctx context.Context, members []api.Member)
 
 	ListTasks(ctx context.Context) (api.TaskList, error)
+	ListClientTasks(ctx context.Context, clientID string, attributes url.Values) (api.ClientTaskList, error)
 	CreateTask(ctx context.Context, name string, body []byte, options ...api.CreateOption) (created api.Task, isNew bool, err error)
 	CreateSuccessor(ctx context.Context, name, predecessorName string, body []byte, options ...api.CreateOption) (created api.Task, isNew bool, err error)
 	RestoreTask(ctx context.Context, name string, reader io.Reader) (api.Event, error)
@@ -72,6 +74,7 @@ type Coordinator interface {
 	CheckIn(ctx context.Context, request api.CheckInRequest) (api.CheckInReply, error)
 	Upload(ctx context.Context, request api.UploadRequest) (api.Receipt, error)
 	ReportEvaluation(ctx context.Context, clientID string, report api.EvaluationReport) error
+	ReportMetrics(ctx context.Context, clientID string, report api.MetricsReport) error
 	GetLatestReceipt(ctx context.Context, clientID string) (api.Receipt, error)
 
 	// These three set Model.Group to the final successor if group was merged or retired.

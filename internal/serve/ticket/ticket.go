@@ -5,6 +5,8 @@
 //	upload      kind (1) | group (8) | version (8) | absorbed mass (8) | task time (8) | issue time (8) | tag (16)
 //	aged upload kind (1) | the fields of an upload ticket (40) | model age (8) | tag (16)
 //	evaluation  kind (1) | group (8) | trial (8) | runner-up (8) | flags (2) | task time (8) | issue time (8) | tag (16)
+//	invitation  kind (1) | issue time (8) | tag (16)
+//	metrics     kind (1) | group (8) | version (8) | issue time (8) | tag (16)
 //
 // The tag is a truncated HMAC-SHA-256 of the fields, the task ID and the client ID.
 package ticket
@@ -23,10 +25,10 @@ import (
 
 // The first byte of a signed message is its kind. That of an upload ticket also holds three flags.
 const (
-	uploadKind, evaluationKind, drawKind    = 1, 2, 3
-	agedUploadKind                          = 4
-	laggingFlag, evaluatorFlag, initialFlag = 1 << 7, 1 << 6, 1 << 5
-	tagLength                               = 16
+	uploadKind, evaluationKind, drawKind        = 1, 2, 3
+	agedUploadKind, invitationKind, metricsKind = 4, 5, 6
+	laggingFlag, evaluatorFlag, initialFlag     = 1 << 7, 1 << 6, 1 << 5
+	tagLength                                   = 16
 )
 
 // ErrInvalid means that no key signed the ticket for this task and client.
@@ -112,6 +114,34 @@ func (k Keys) SignEvaluation(evaluation Evaluation, taskID, clientID string) (st
 func (k Keys) VerifyEvaluation(text, taskID, clientID string) (evaluation Evaluation, err error) {
 	_, err = k.verifyFields(text, evaluationKind, &evaluation, taskID, clientID)
 	return evaluation, err
+}
+
+// SignInvitation returns the text of an invitation to send a signature.
+func (k Keys) SignInvitation(issueTimeUnixSeconds int64, taskID, clientID string) (string, error) {
+	return k.signFields(invitationKind, issueTimeUnixSeconds, taskID, clientID)
+}
+
+// VerifyInvitation returns the issue time that text holds, or ErrInvalid.
+func (k Keys) VerifyInvitation(text, taskID, clientID string) (issueTimeUnixSeconds int64, err error) {
+	_, err = k.verifyFields(text, invitationKind, &issueTimeUnixSeconds, taskID, clientID)
+	return issueTimeUnixSeconds, err
+}
+
+// Metrics names the group for which a client was asked to report its metrics, and the version of that check-in.
+type Metrics struct {
+	Group, Version       uint64
+	IssueTimeUnixSeconds int64
+}
+
+// SignMetrics returns the text of metrics.
+func (k Keys) SignMetrics(metrics Metrics, taskID, clientID string) (string, error) {
+	return k.signFields(metricsKind, metrics, taskID, clientID)
+}
+
+// VerifyMetrics returns the request that text holds, or ErrInvalid.
+func (k Keys) VerifyMetrics(text, taskID, clientID string) (metrics Metrics, err error) {
+	_, err = k.verifyFields(text, metricsKind, &metrics, taskID, clientID)
+	return metrics, err
 }
 
 // ComputeDraw returns a number in [0, 1) that is equal on every node, and that the client cannot predict.

@@ -2,13 +2,17 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/metric"
+	"github.com/acfl/acfl/internal/learn/pacing"
 	"github.com/acfl/acfl/internal/learn/task"
 )
 
@@ -22,8 +26,11 @@ type Settings struct {
 	Grouping       grouping.Config `json:"grouping"`
 	Quota          api.Quota       `json:"quota,omitzero"`
 	Ended          bool            `json:"ended,omitzero"`
+	pacing.Settings
+	Metrics []api.MetricDefinition `json:"metrics,omitempty"`
 	// Audit is not stored. It is true while the groups have working models.
-	Audit bool `json:"audit,omitzero"`
+	Audit     bool `json:"audit,omitzero"`
+	isPrivate bool
 }
 
 // Encode returns the stored form of the settings.
@@ -42,9 +49,10 @@ func (s Settings) Patch(partial json.RawMessage) (Settings, error) {
 	if len(partial) > maxSettingsBytes || !utf8.Valid(partial) {
 		return Settings{}, fmt.Errorf("settings must be valid UTF-8 of at most %d bytes", maxSettingsBytes)
 	}
-	// Decoding into a RawMessage overwrites its bytes, which the receiver shares.
+	// Decoding overwrites the targets of slices and pointers, which the receiver shares.
 	previousConfig, hadAudit := s.ClientConfig, s.Audit
 	s.ClientConfig = bytes.Clone(previousConfig)
+	s.Eligibility, s.Metrics, s.TrafficShare = slices.Clone(s.Eligibility), slices.Clone(s.Metrics), new(s.GetTrafficShare())
 	decoder := json.NewDecoder(bytes.NewReader(partial))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&s); err != nil {
@@ -64,7 +72,19 @@ func (s Settings) Patch(partial json.RawMessage) (Settings, error) {
 	if lowest := min(s.Quota.MaxCheckInsPerSecond, s.Quota.MaxUpdatesPerSecond); lowest < 0 {
 		return Settings{}, fmt.Errorf("a quota is %v; expected a positive rate, or 0 for no limit", lowest)
 	}
-	return s, s.Grouping.Validate()
+	return s, cmp.Or(
+		s.Grouping.Validate(), s.Settings.Validate(s.Grouping.RetireAfterSeconds), metric.ValidateDefinitions(s.Metrics), s.validatePrivacy(),
+	)
+}
+
+func (s Settings) validatePrivacy() error {
+	if s.isPrivate && len(s.Metrics) > 0 {
+		return errors.New("a private task cannot have the setting metrics, since reported values have no noise")
+	}
+	if s.isPrivate && s.Pacing.MaxGroupUpdatesPerHour > 0 {
+		return errors.New("a private task cannot have pacing.max_group_updates_per_hour, since a deferral would reveal other clients' rounds")
+	}
+	return nil
 }
 
 // decodeSettings gives a setting that is newer than the stored record its default.

@@ -23,13 +23,30 @@ type Backend interface {
 	ListEvents(ctx context.Context) ([]api.Event, error)
 }
 
+// Pacer is a Backend that can defer a client.
+type Pacer interface {
+	// Ask begins a round. It is called like CheckIn, and ignores the signature.
+	Ask(ctx context.Context, checkIn CheckIn) (Answer, error)
+}
+
+// Answer is the reply to Pacer.Ask.
+type Answer struct {
+	// Group is the client's last one.
+	Group uint64
+	// Deferral is empty if the client is invited.
+	Deferral     api.DeferralReason
+	DelaySeconds float64
+	// RequiresRefresh is set if a trial needs the client's report, or a rollback has withdrawn its model.
+	RequiresRefresh bool
+}
+
 // CheckIn is a client's request for its group's model.
 type CheckIn struct {
 	// Client is an index into the workload's clients.
 	Client    int
 	AtSeconds float64
 	// Signature is cached by the client and must not be modified. It may be kept.
-	// It is nil for a client without data, which gets the default group and never uploads.
+	// It is nil for a client that is deferred or has no data, which gets its last group or the default one, and does not upload.
 	Signature []float32
 	// Evaluate returns the loss that the client reports for a model. It is nil if the client takes no part in the release check.
 	Evaluate func(parameters []float32) float32

@@ -33,6 +33,8 @@ type ReplayOptions struct {
 	UncheckedShare float64
 	// DeploysOffers turns the device rule off: every client deploys what it is offered.
 	DeploysOffers bool
+	// IsPaced makes each round ask first, if the backend is a Pacer.
+	IsPaced bool
 	// WrongMergeCount is the number of times that an operator merges two unrelated groups. It requires an Operator.
 	WrongMergeCount int
 	// HasLossHistories selects Run.LossHistories.
@@ -64,6 +66,8 @@ type Run struct {
 	PriorUpdateCount uint64
 	// DivergedCount is the number of updates that were not sent because they were not finite.
 	DivergedCount uint64
+	// DeferredCount is the number of rows in which the client did not train. In RefreshCount of them it received a model.
+	DeferredCount, RefreshCount uint64
 	// ReplayTime is the wall time of the trace, without the final evaluation.
 	ReplayTime time.Duration
 }
@@ -81,17 +85,21 @@ type action struct {
 type replay struct {
 	deployer
 	uncheckedShare float64
-	// deployments is indexed by client.
+	// pacer is nil unless the rounds ask first.
+	pacer Pacer
+	// deployments and schedules are indexed by client.
 	deployments []deployment
+	schedules   []schedule
 	// probe is nil without ReplayOptions.HasLossHistories.
 	probe *lossProbe
-	// pending holds each row's assignment between its fetch and its upload. Training is deferred to
-	// the upload, so a waiting client costs only a reference to its shared base model.
+	// pending holds each row's assignment between its fetch and its upload. A deferred row has none.
+	// Training waits for the upload, so a waiting client costs only a reference to its shared base model.
 	pending      []Assignment
 	servedGroups []uint64
 	// deltas has one buffer for each upload of the current epoch.
 	deltas                           [][]float32
 	acknowledgedCount, divergedCount atomic.Uint64
+	deferredCount, refreshCount      atomic.Uint64
 }
 
 // Replay runs the population's trace against backend in compressed time, and evaluates the final models.
@@ -101,6 +109,10 @@ func Replay(ctx context.Context, population *Population, backend Backend, option
 		deployer:       deployer{population, backend, options.DeploysOffers},
 		uncheckedShare: options.UncheckedShare, deployments: make([]deployment, len(w.Clients)),
 		pending: make([]Assignment, len(w.Trace)), servedGroups: make([]uint64, len(w.Trace)),
+	}
+	if options.IsPaced {
+		r.pacer, _ = backend.(Pacer)
+		r.schedules = make([]schedule, len(w.Clients))
 	}
 	if options.HasLossHistories {
 		r.probe = newLossProbe(r.deployer)
@@ -116,6 +128,7 @@ func Replay(ctx context.Context, population *Population, backend Backend, option
 	run := &Run{
 		ServedGroups: r.servedGroups, ReplayTime: time.Since(start), PriorUpdateCount: sumApplied(initialGroups),
 		AcknowledgedCount: r.acknowledgedCount.Load(), DivergedCount: r.divergedCount.Load(),
+		DeferredCount: r.deferredCount.Load(), RefreshCount: r.refreshCount.Load(),
 	}
 	if r.probe != nil {
 		run.LossHistories = r.probe.histories
@@ -236,6 +249,9 @@ func (r *replay) runAction(ctx context.Context, a action) error {
 		checkIn.Evaluate = r.population.newEvaluator(row.Client, row.FetchSeconds)
 	}
 	if !a.isUpload {
+		if isInvited, err := r.askFirst(ctx, checkIn, a.row); !isInvited {
+			return err
+		}
 		assignment, err := r.checkInAndDeploy(ctx, checkIn, &r.deployments[row.Client])
 		r.servedGroups[a.row] = assignment.Group
 		if !row.IsDropOut {
@@ -249,7 +265,7 @@ func (r *replay) runAction(ctx context.Context, a action) error {
 		UploadSeconds: a.atSeconds, Order: a.order, Delta: r.deltas[a.order%len(r.deltas)],
 	}
 	r.pending[a.row], upload.Decides = Assignment{}, !r.deploysOffers
-	if checkIn.Signature == nil {
+	if checkIn.Signature == nil || upload.Parameters == nil {
 		return nil
 	}
 	if r.population.trainUpdate(&upload); !tensor.IsFinite(upload.Delta) {

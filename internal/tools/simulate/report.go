@@ -27,6 +27,8 @@ type Report struct {
 	Partition
 	LiveGroupCount    int     `json:"live_group_count"`
 	AcknowledgedCount uint64  `json:"acknowledged_count"`
+	DeferredCount     uint64  `json:"deferred_count"`
+	RefreshCount      uint64  `json:"refresh_count"`
 	AppliedCount      uint64  `json:"applied_count"`
 	DivergedCount     uint64  `json:"diverged_count"`
 	PriorUpdateCount  uint64  `json:"prior_update_count"`
@@ -113,6 +115,7 @@ func NewReport(w *workload.Workload, run *Run, baselines *Baselines) *Report {
 	report := &Report{
 		Workload: w.Name, LiveGroupCount: run.LiveGroupCount, Events: []EventReport{}, PriorUpdateCount: run.PriorUpdateCount,
 		AcknowledgedCount: run.AcknowledgedCount, AppliedCount: run.AppliedCount, DivergedCount: run.DivergedCount,
+		DeferredCount: run.DeferredCount, RefreshCount: run.RefreshCount,
 		CheckInsPerSecond: float64(len(w.Trace)) / max(run.ReplayTime.Seconds(), 1e-9),
 	}
 	recentStart := w.ComputeDuration() - settledIntervalSeconds

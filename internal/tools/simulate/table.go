@@ -40,6 +40,9 @@ func (r *Report) WriteTable(output io.Writer) error {
 		r.GroupCount, r.RecoveredCount, len(r.Communities), r.AdjustedRandIndex)
 	fmt.Fprintf(table, "Updates: %d acknowledged, %d applied. Replay rate: %.0f check-ins/s.\n",
 		r.AcknowledgedCount, r.AppliedCount, r.CheckInsPerSecond)
+	if r.DeferredCount > 0 {
+		fmt.Fprintf(table, "Pacing deferred %d rounds, of which %d received a model.\n", r.DeferredCount, r.RefreshCount)
+	}
 	if r.PriorUpdateCount > 0 {
 		fmt.Fprintf(table, "The cluster had already applied %d updates, so these scores are not those of a new task.\n", r.PriorUpdateCount)
 	}

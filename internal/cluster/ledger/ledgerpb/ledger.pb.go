@@ -1635,16 +1635,18 @@ func (x *UpdateBatch) GetUpdates() []*Update {
 
 // Report adds a client's held-out losses to the open epoch. The ledger only copies the fields after client; see check.Report.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        []byte                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
-	Group         uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	Trial         uint64                 `protobuf:"varint,3,opt,name=trial,proto3" json:"trial,omitempty"`
-	ServedLoss    float32                `protobuf:"fixed32,5,opt,name=served_loss,json=servedLoss,proto3" json:"served_loss,omitempty"`
-	Losses        []float32              `protobuf:"fixed32,6,rep,packed,name=losses,proto3" json:"losses,omitempty"`
-	TaskTime      float64                `protobuf:"fixed64,7,opt,name=task_time,json=taskTime,proto3" json:"task_time,omitempty"`
-	Foreign       bool                   `protobuf:"varint,13,opt,name=foreign,proto3" json:"foreign,omitempty"`
-	RunnerUp      uint64                 `protobuf:"varint,14,opt,name=runner_up,json=runnerUp,proto3" json:"runner_up,omitempty"`
-	IncludesHead  bool                   `protobuf:"varint,15,opt,name=includes_head,json=includesHead,proto3" json:"includes_head,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Client       []byte                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	Group        uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Trial        uint64                 `protobuf:"varint,3,opt,name=trial,proto3" json:"trial,omitempty"`
+	ServedLoss   float32                `protobuf:"fixed32,5,opt,name=served_loss,json=servedLoss,proto3" json:"served_loss,omitempty"`
+	Losses       []float32              `protobuf:"fixed32,6,rep,packed,name=losses,proto3" json:"losses,omitempty"`
+	TaskTime     float64                `protobuf:"fixed64,7,opt,name=task_time,json=taskTime,proto3" json:"task_time,omitempty"`
+	Foreign      bool                   `protobuf:"varint,13,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	RunnerUp     uint64                 `protobuf:"varint,14,opt,name=runner_up,json=runnerUp,proto3" json:"runner_up,omitempty"`
+	IncludesHead bool                   `protobuf:"varint,15,opt,name=includes_head,json=includesHead,proto3" json:"includes_head,omitempty"`
+	// If set, the report has only client, group and this field, a metric.Report as JSON.
+	Metrics       []byte `protobuf:"bytes,120,opt,name=metrics,proto3" json:"metrics,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1740,6 +1742,13 @@ func (x *Report) GetIncludesHead() bool {
 		return x.IncludesHead
 	}
 	return false
+}
+
+func (x *Report) GetMetrics() []byte {
+	if x != nil {
+		return x.Metrics
+	}
+	return nil
 }
 
 // Seal fixes the set of updates and reports in the open epoch.
@@ -2624,8 +2633,10 @@ type Client struct {
 	UnblockCount uint64 `protobuf:"varint,10,opt,name=unblock_count,json=unblockCount,proto3" json:"unblock_count,omitempty"`
 	// The wall time of the last block or unblock, or 0 if it is unknown. It outlasts later updates and an erasure.
 	BlockChangeUnixMilliseconds int64 `protobuf:"varint,11,opt,name=block_change_unix_milliseconds,json=blockChangeUnixMilliseconds,proto3" json:"block_change_unix_milliseconds,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// The task time of the last accepted update.
+	TaskTimeMilliseconds uint64 `protobuf:"varint,120,opt,name=task_time_milliseconds,json=taskTimeMilliseconds,proto3" json:"task_time_milliseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Client) Reset() {
@@ -2745,6 +2756,13 @@ func (x *Client) GetUnblockCount() uint64 {
 func (x *Client) GetBlockChangeUnixMilliseconds() int64 {
 	if x != nil {
 		return x.BlockChangeUnixMilliseconds
+	}
+	return 0
+}
+
+func (x *Client) GetTaskTimeMilliseconds() uint64 {
+	if x != nil {
+		return x.TaskTimeMilliseconds
 	}
 	return 0
 }
@@ -3924,6 +3942,8 @@ type GroupSample struct {
 	ServedLoss          *float64 `protobuf:"fixed64,4,opt,name=served_loss,json=servedLoss,proto3,oneof" json:"served_loss,omitempty"`
 	LocalLoss           *float64 `protobuf:"fixed64,5,opt,name=local_loss,json=localLoss,proto3,oneof" json:"local_loss,omitempty"`
 	WorseThanLocalShare *float64 `protobuf:"fixed64,6,opt,name=worse_than_local_share,json=worseThanLocalShare,proto3,oneof" json:"worse_than_local_share,omitempty"`
+	// Opaque to the ledger: api.GroupSample.Metrics as JSON, or empty.
+	Metrics []byte `protobuf:"bytes,120,opt,name=metrics,proto3" json:"metrics,omitempty"`
 	// Set by the ledger.
 	Slot                 uint32 `protobuf:"varint,7,opt,name=slot,proto3" json:"slot,omitempty"`
 	Version              uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
@@ -4004,6 +4024,13 @@ func (x *GroupSample) GetWorseThanLocalShare() float64 {
 		return *x.WorseThanLocalShare
 	}
 	return 0
+}
+
+func (x *GroupSample) GetMetrics() []byte {
+	if x != nil {
+		return x.Metrics
+	}
+	return nil
 }
 
 func (x *GroupSample) GetSlot() uint32 {
@@ -4178,7 +4205,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"_alignment\"R\n" +
 	"\vUpdateBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
-	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\x8a\x02\n" +
+	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\xa4\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -4189,7 +4216,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\ttask_time\x18\a \x01(\x01R\btaskTime\x12\x18\n" +
 	"\aforeign\x18\r \x01(\bR\aforeign\x12\x1b\n" +
 	"\trunner_up\x18\x0e \x01(\x04R\brunnerUp\x12#\n" +
-	"\rincludes_head\x18\x0f \x01(\bR\fincludesHeadJ\x04\b\x04\x10\x05J\x04\b\b\x10\r\"\xf8\x01\n" +
+	"\rincludes_head\x18\x0f \x01(\bR\fincludesHead\x12\x18\n" +
+	"\ametrics\x18x \x01(\fR\ametricsJ\x04\b\x04\x10\x05J\x04\b\b\x10\r\"\xf8\x01\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\x12:\n" +
@@ -4261,7 +4289,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"L\n" +
 	"\vClientEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
-	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xa6\x03\n" +
+	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xdc\x03\n" +
 	"\x06Client\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vbody_digest\x18\x02 \x01(\fR\n" +
@@ -4277,7 +4305,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fformer_group\x18P \x01(\x04R\vformerGroup\x12#\n" +
 	"\runblock_count\x18\n" +
 	" \x01(\x04R\funblockCount\x12C\n" +
-	"\x1eblock_change_unix_milliseconds\x18\v \x01(\x03R\x1bblockChangeUnixMilliseconds\"7\n" +
+	"\x1eblock_change_unix_milliseconds\x18\v \x01(\x03R\x1bblockChangeUnixMilliseconds\x124\n" +
+	"\x16task_time_milliseconds\x18x \x01(\x04R\x14taskTimeMilliseconds\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x98\x05\n" +
@@ -4388,7 +4417,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05child\x18\b \x01(\x04R\x05child\x12\x1a\n" +
 	"\bevidence\x18\t \x01(\fR\bevidence\x12+\n" +
 	"\x11unix_milliseconds\x18< \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
-	"\x04name\x18= \x01(\tR\x04name\"\xe3\x03\n" +
+	"\x04name\x18= \x01(\tR\x04name\"\xfd\x03\n" +
 	"\vGroupSample\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12+\n" +
 	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\x12\x18\n" +
@@ -4397,7 +4426,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"servedLoss\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"local_loss\x18\x05 \x01(\x01H\x01R\tlocalLoss\x88\x01\x01\x128\n" +
-	"\x16worse_than_local_share\x18\x06 \x01(\x01H\x02R\x13worseThanLocalShare\x88\x01\x01\x12\x12\n" +
+	"\x16worse_than_local_share\x18\x06 \x01(\x01H\x02R\x13worseThanLocalShare\x88\x01\x01\x12\x18\n" +
+	"\ametrics\x18x \x01(\fR\ametrics\x12\x12\n" +
 	"\x04slot\x18\a \x01(\rR\x04slot\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x124\n" +
 	"\x16task_time_milliseconds\x18\t \x01(\x04R\x14taskTimeMilliseconds\x120\n" +

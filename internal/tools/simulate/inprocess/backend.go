@@ -15,6 +15,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/pacing"
 	"github.com/acfl/acfl/internal/learn/privacy"
 	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/learn/review"
@@ -36,6 +37,9 @@ type Options struct {
 	// Privacy, if set, makes the task differentially private, and requires IsCohortMember. Its noise does not follow from Seed.
 	Privacy        *privacy.Mechanism
 	IsCohortMember func(client int) bool
+	// Pacing and MaxUpdatesPerSecond, unless 0, limit the invitations. With a rate limit, the order of concurrent clients decides.
+	Pacing              api.Pacing
+	MaxUpdatesPerSecond float64
 }
 
 // Backend implements simulate.Backend, and relies on its rules for concurrency.
@@ -46,7 +50,11 @@ type Backend struct {
 	reviewer *review.Reviewer
 	events   []api.Event
 	// lastIndexes holds the position of each client's last update among the acceptedCount so far.
-	lastIndexes   map[int]uint64
+	lastIndexes map[int]uint64
+	lastUpdates map[int]lastUpdate
+	// successors maps each group that has ended to the one that took it over.
+	successors    map[uint64]uint64
+	pacer         pacing.Pacer
 	activity      grouping.Activity
 	acceptedCount uint64
 	// appliedCounts holds the number of updates in each live group and in its predecessors.
@@ -74,6 +82,7 @@ func New(options Options) *Backend {
 		options: options, state: engine.NewState(options.Config, options.Layout, engine.Values(options.InitialParameters), options.Seed),
 		reviewer: review.New(options.Seed), lastIndexes: map[int]uint64{}, appliedCounts: map[uint64]uint64{},
 		reports: map[int]check.Report{}, reportedIndexes: map[int]uint64{}, lastWindows: map[int]uint64{},
+		lastUpdates: map[int]lastUpdate{}, successors: map[uint64]uint64{},
 	}
 	b.state.Privacy = options.Privacy
 	b.router, _ = b.state.NewRouter(context.Background()) // A new state has no vector that a router reads.
@@ -93,7 +102,7 @@ func (b *Backend) getServedValues(group uint64) []float32 {
 func (b *Backend) computeOutcome(checkIn simulate.CheckIn) grouping.Outcome {
 	switch {
 	case checkIn.Signature == nil:
-		return grouping.Outcome{Group: b.state.Pool.GetDefaultGroup()}
+		return grouping.Outcome{Group: b.findLastGroup(checkIn.Client)}
 	case b.options.AssignGroup != nil:
 		// The group wins the signature too, since related groups are found by their centroids.
 		group := b.state.Pool.GetSeed(uint64(b.options.AssignGroup(checkIn) + 1))
@@ -103,18 +112,26 @@ func (b *Backend) computeOutcome(checkIn simulate.CheckIn) grouping.Outcome {
 	}
 }
 
-// CheckIn returns the client's group and its offer. The ticket is an engine.Base.
-func (b *Backend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) (simulate.Assignment, error) {
+// assignModels is the part of a check-in that changes nothing.
+func (b *Backend) assignModels(checkIn simulate.CheckIn) (engine.Deployment, engine.Assignment) {
 	var client registry.Client
 	if checkIn.Decides {
 		client = registry.NewDecidingClient(checkIn.Incumbent, checkIn.Received)
 	}
 	client.Signature = checkIn.Signature
 	deployment := b.router.SelectModel(b.computeOutcome(checkIn).Group, client)
-	assignment := deployment.Assignment
-	if (checkIn.Evaluate != nil || checkIn.Decides) && b.state.Privacy == nil {
-		assignment = b.router.AssignApplicant(deployment, b.newApplicant(checkIn))
+	switch isPrivate := b.state.Privacy != nil; {
+	case checkIn.Signature != nil && (checkIn.Evaluate != nil || checkIn.Decides) && !isPrivate:
+		return deployment, b.router.AssignApplicant(deployment, b.newApplicant(checkIn))
+	case checkIn.Signature == nil && checkIn.Evaluate != nil && b.lastIndexes[checkIn.Client] != 0 && !isPrivate:
+		return deployment, b.router.AssignReporter(deployment, b.newApplicant(checkIn))
 	}
+	return deployment, deployment.Assignment
+}
+
+// CheckIn returns the client's group and its offer. The ticket is an engine.Base.
+func (b *Backend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) (simulate.Assignment, error) {
+	deployment, assignment := b.assignModels(checkIn)
 	reply := simulate.Assignment{
 		Group: deployment.Group, Parameters: deployment.Offer.Model.(engine.Values), Entry: deployment.Offer.ID.String(),
 		IsIncumbentWithdrawn: deployment.IsIncumbentWithdrawn, Received: deployment.Received, Ticket: assignment.Base,
@@ -212,6 +229,7 @@ func (b *Backend) acceptUpdates() []grouping.Update {
 		b.acceptedCount++
 		lastIndex, isKnown := b.lastIndexes[upload.Client]
 		b.lastIndexes[upload.Client] = b.acceptedCount
+		b.lastUpdates[upload.Client] = lastUpdate{upload.update.Group, b.state.TaskTime}
 		b.activity.RemoveClient(lastIndex)
 		if updates[index] = upload.update; b.state.Privacy == nil {
 			updates[index].Balance = grouping.ComputeBalance(b.acceptedCount-lastIndex, b.countActiveClients(), !isKnown)
@@ -301,6 +319,7 @@ func (b *Backend) recordEvents(events []engine.Event) {
 	for _, event := range events {
 		b.events = append(b.events, event.ConvertToAPI(uint64(len(b.events)+1), b.state.Version, b.state.TaskTime))
 		if event.Successor != 0 {
+			b.successors[event.Group] = event.Successor
 			b.appliedCounts[event.Successor] += b.appliedCounts[event.Group]
 			delete(b.appliedCounts, event.Group)
 		}

@@ -1,0 +1,89 @@
+package engine
+
+import (
+	"encoding/json"
+	"math"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/check"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/metric"
+	"github.com/acfl/acfl/internal/learn/pacing"
+)
+
+// This file holds what the groups' state shows of their clients: how many they are, how often they train, and what they measure.
+
+// recordSize adds the epoch's updates to State.WeightPerSupport. The support sums the squares of the clients' gaps, so it
+// overstates a group that is paced. Every client earns the square roots at the same rate. As a ratio, their sum follows a split or a merge.
+func (e *Epoch) recordSize(seed *grouping.Seed, state *check.State) {
+	var weight, addedSupport float64
+	for _, index := range e.plan.ListServedUpdates(seed.ID) {
+		weight, addedSupport = weight+math.Sqrt(e.updates[index].GetWeight()), addedSupport+e.updates[index].GetWeight()
+	}
+	if support := max(seed.GetState().Support, addedSupport); weight > 0 {
+		state.WeightPerSupport = ((support-addedSupport)*max(state.WeightPerSupport, 1) + weight) / support
+	}
+}
+
+// recordMetrics ignores a report that does not decode, which must not stall its epoch.
+func (e *Epoch) recordMetrics(state *check.State, report check.Report) {
+	var decoded metric.Report
+	if json.Unmarshal(report.Metrics, &decoded) != nil {
+		return
+	}
+	population := metric.Population{
+		MinClientCount: e.previous.Pool.GetConfig().MinReleaseClients,
+		EstimatedCount: e.getFleetShares()[report.Group] * float64(e.previous.ClientCount),
+	}
+	state.Metrics = metric.AddReport(state.Metrics, report.Client, decoded, population, e.taskTime)
+}
+
+// computeFleetShares estimates each group's share of the active clients.
+func (s *State) computeFleetShares() map[uint64]float64 {
+	shares, totalWeight := map[uint64]float64{}, 0.0
+	for _, seed := range s.Pool.ListGroups() {
+		shares[seed.ID] = seed.GetState().Support * max(s.Groups[seed.ID].Check.WeightPerSupport, 1)
+		totalWeight += shares[seed.ID]
+	}
+	for id := range shares {
+		shares[id] /= max(totalWeight, math.SmallestNonzeroFloat64)
+	}
+	return shares
+}
+
+func (s *State) listPacingGroups() map[uint64]pacing.Group {
+	groups, maxInterval := map[uint64]pacing.Group{}, pacing.GetMaxInterval(s.Pool.GetConfig().RetireAfterSeconds)
+	for id, share := range s.computeFleetShares() {
+		group := pacing.Group{
+			ID: id, RelativeSize: share * float64(len(s.Groups)), IsIdle: s.TaskTime-s.Pool.GetSeed(id).GetState().ActiveAt >= maxInterval,
+		}
+		// Only a trial can end an interval.
+		if s.isChecked(s.Groups[id]) {
+			group.IntervalSeconds = min(s.Groups[id].Check.Progress.GetIntervalSeconds(), maxInterval)
+		}
+		groups[id] = group
+	}
+	return groups
+}
+
+// GetPacingGroup returns the state by which the clients of the live group id are paced.
+func (r *Router) GetPacingGroup(id uint64) pacing.Group { return r.pacing[id] }
+
+// IsMeasured reports whether a client of the live group id, with a draw that is uniform in [0, 1),
+// trains a local baseline and reports its metrics. Those are sampled at the rate of the evaluations.
+func (r *Router) IsMeasured(id uint64, draw float64) bool {
+	return draw < r.state.Groups[id].Check.ComputeSampledShare(r.traffic)
+}
+
+// DescribeFleets describes the clients of each live group, in a task that has those metrics.
+func (s *State) DescribeFleets(activeClientCount uint64, definitions []api.MetricDefinition) map[uint64]api.GroupFleet {
+	fleets := map[uint64]api.GroupFleet{}
+	for id, group := range s.listPacingGroups() {
+		share, means := group.RelativeSize/float64(len(s.Groups)), s.Groups[id].Check.Metrics
+		fleets[id] = api.GroupFleet{
+			ActiveClientCount: uint64(math.Round(share * float64(activeClientCount))), FleetShare: share, UploadIntervalSeconds: group.IntervalSeconds,
+			Metrics: metric.SummarizeMetrics(means, definitions), FailureShares: metric.SummarizeFailures(means),
+		}
+	}
+	return fleets
+}

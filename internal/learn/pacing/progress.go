@@ -1,0 +1,27 @@
+package pacing
+
+//go:generate protoc --proto_path=../../.. --go_out=../../.. --go_opt=paths=source_relative internal/learn/pacing/state.proto
+
+import "github.com/acfl/acfl/api"
+
+const (
+	// worthwhileGain is the share of its loss by which a group must improve to count as learning.
+	worthwhileGain = 0.001
+	// minUpdateCount is the number of updates without such a gain after which a group has converged. It exempts small tasks.
+	minUpdateCount = 500
+	// intervalShare is the share of the time without such a gain for which a client of a converged group waits.
+	intervalShare = 0.25
+)
+
+// RecordTrial returns the progress after a trial that ended at now, when the group had released updateCount updates.
+// gain is the share of the loss that the trial has saved. The receiver may be nil.
+func (p *Progress) RecordTrial(gain float64, updateCount uint64, now float64) *Progress {
+	if p == nil || p.Gain+gain >= worthwhileGain || updateCount < p.FirstUpdateCount {
+		return &Progress{StartedAt: now, FirstUpdateCount: updateCount}
+	}
+	next := &Progress{StartedAt: p.StartedAt, FirstUpdateCount: p.FirstUpdateCount, Gain: p.Gain + gain}
+	if updateCount-p.FirstUpdateCount >= minUpdateCount {
+		next.IntervalSeconds = min(intervalShare*(now-p.StartedAt), api.RefreshIntervalSeconds)
+	}
+	return next
+}
