@@ -38,7 +38,7 @@ SIGTERM and SIGINT drain the node and hand over its leadership. The exit status 
 			handler = slog.NewTextHandler(command.ErrOrStderr(), logOptions)
 		}
 		daemon.RaiseGOMAXPROCS()
-		daemon.SetSoftMemoryLimit()
+		daemon.SetSoftMemoryLimit(settings.Limits.MemoryBytes)
 		return daemon.Run(command.Context(), daemon.Options{
 			Config: settings, Version: version, Logger: slog.New(handler), Reloads: reloads, TrustedIncarnation: *trustedIncarnation,
 		})

@@ -95,6 +95,7 @@ type Tickets struct {
 
 // Limits is the [limits] section.
 type Limits struct {
+	MemoryBytes             int64    `toml:"memory_bytes" comment:"Memory of the process, from which the sizes of its caches derive. At most 80% of the cgroup or the machine is used."`
 	MaxConnections          int      `toml:"max_connections" comment:"Beyond this count, the least recently active connection is closed."`
 	MaxBufferedBytes        int64    `toml:"max_buffered_bytes" comment:"Memory for the bodies of check-ins and uploads in progress."`
 	TransferTimeout         Duration `toml:"transfer_timeout" comment:"A body may take transfer_timeout plus its size divided by min_bytes_per_second."`
@@ -122,6 +123,7 @@ func (d *Duration) UnmarshalText(text []byte) error {
 const (
 	DefaultEpochInterval  = 2 * time.Second
 	DefaultTicketLifetime = 7 * 24 * time.Hour
+	DefaultMemoryBytes    = 12 << 30
 )
 
 // NewDefault returns the values of the settings that a file may omit.
@@ -134,6 +136,7 @@ func NewDefault() Config {
 		Peer:          Peer{ElectionTimeout: Duration{transport.DefaultElectionTimeout}},
 		Tickets:       Tickets{Lifetime: Duration{DefaultTicketLifetime}},
 		Limits: Limits{
+			MemoryBytes:             DefaultMemoryBytes,
 			MaxConnections:          20_000,
 			MaxBufferedBytes:        512 << 20,
 			TransferTimeout:         Duration{30 * time.Second},

@@ -11,7 +11,10 @@ import (
 	"github.com/acfl/acfl/internal/cluster/transport"
 )
 
-const maxElectionTimeout = 10 * time.Second
+const (
+	maxElectionTimeout = 10 * time.Second
+	minMemoryBytes     = 256 << 20
+)
 
 // validator collects failures, so that one run names every invalid setting.
 type validator struct{ failures []error }
@@ -111,6 +114,8 @@ func (c Config) validateSecurity(v *validator) {
 }
 
 func (l Limits) validate(v *validator) {
+	v.requireCondition(l.MemoryBytes >= minMemoryBytes, "limits.memory_bytes", "must be at least %d, got %d",
+		minMemoryBytes, l.MemoryBytes)
 	requirePositive(v, "limits.max_connections", l.MaxConnections)
 	requirePositive(v, "limits.max_buffered_bytes", l.MaxBufferedBytes)
 	v.requireDuration("limits.transfer_timeout", l.TransferTimeout)

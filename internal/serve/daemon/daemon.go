@@ -70,6 +70,7 @@ func convertConfig(settings config.Config) node.Options {
 		ElectionTimeout:   settings.Peer.ElectionTimeout.Duration,
 		TicketLifetime:    settings.Tickets.Lifetime.Duration,
 		EpochInterval:     settings.EpochInterval.Duration,
+		MemoryBytes:       computeMemoryBytes(settings.Limits.MemoryBytes),
 		WholeCopies:       settings.WholeCopies,
 		Grouping:          settings.Grouping,
 	}

@@ -12,10 +12,18 @@ const runtimeMemoryShare = 0.8
 
 var readMemoryLimit = memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)
 
-// SetSoftMemoryLimit makes the garbage collector run before the memory of the cgroup or the machine is exhausted.
+// computeMemoryBytes lowers configuredBytes to what the cgroup or the machine allows.
+func computeMemoryBytes(configuredBytes int64) int64 {
+	if limitBytes, err := readMemoryLimit(); err == nil {
+		return int64(min(float64(configuredBytes), runtimeMemoryShare*float64(limitBytes)))
+	}
+	return configuredBytes
+}
+
+// SetSoftMemoryLimit makes the garbage collector run before configuredBytes, or the available memory, is exhausted.
 // By default it waits until the heap has doubled. A GOMEMLIMIT from the environment stays unchanged.
-func SetSoftMemoryLimit() {
-	if limitBytes, err := readMemoryLimit(); err == nil && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(runtimeMemoryShare * float64(limitBytes)))
+func SetSoftMemoryLimit(configuredBytes int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(computeMemoryBytes(configuredBytes))
 	}
 }

@@ -13,13 +13,16 @@ import (
 func TestSoftMemoryLimitIsBelowAvailableMemory(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
 	t.Setenv("GOMEMLIMIT", "off")
-	SetSoftMemoryLimit()
+	SetSoftMemoryLimit(math.MaxInt64)
 	require.True(t, debug.SetMemoryLimit(-1) == math.MaxInt64, "the soft limit overrides GOMEMLIMIT")
 
 	t.Setenv("GOMEMLIMIT", "")
-	SetSoftMemoryLimit()
+	SetSoftMemoryLimit(math.MaxInt64)
 	softBytes, availableBytes := uint64(debug.SetMemoryLimit(-1)), require.Value(readMemoryLimit())
 	require.True(t, availableBytes/2 < softBytes && softBytes < availableBytes, "the soft limit is %d bytes, expected most of %d", softBytes, availableBytes)
+
+	SetSoftMemoryLimit(int64(availableBytes / 2))
+	require.True(t, debug.SetMemoryLimit(-1) == int64(availableBytes/2), "the soft limit is not the configured one")
 }
 
 func TestConnectionsTakeAtMostQuarterOfMemory(t *testing.T) {

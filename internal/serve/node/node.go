@@ -60,6 +60,8 @@ type Options struct {
 	TicketKeys     [][]byte
 	TicketLifetime time.Duration
 	EpochInterval  time.Duration
+	// MemoryBytes is the memory of the process. See getMemoryShareBytes.
+	MemoryBytes int64
 	// WholeCopies selects payload.Options.WholeCopies.
 	WholeCopies bool
 	// Grouping becomes the cluster's setting if this node creates the task.
@@ -78,6 +80,7 @@ type Options struct {
 func (o *Options) setDefaults() {
 	o.TicketLifetime = cmp.Or(o.TicketLifetime, config.DefaultTicketLifetime)
 	o.EpochInterval = cmp.Or(o.EpochInterval, config.DefaultEpochInterval)
+	o.MemoryBytes = cmp.Or(o.MemoryBytes, config.DefaultMemoryBytes)
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Network = cmp.Or[transport.Network](o.Network, transport.TCP{})
 	o.Logger = cmp.Or(o.Logger, slog.Default())
@@ -89,6 +92,10 @@ func (o *Options) setDefaults() {
 		o.Now = time.Now
 	}
 }
+
+// getMemoryShareBytes is the limit of each of a node's four large users of memory: whole vectors, encoded models,
+// payloads, and an epoch's sums and steps. The remaining third is for requests, the ledger and the garbage collector.
+func (o *Options) getMemoryShareBytes() int64 { return o.MemoryBytes / 6 }
 
 func (o *Options) getPath(subdirectory string) string {
 	return o.FS.PathJoin(o.DataDirectory, subdirectory)
