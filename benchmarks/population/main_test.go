@@ -23,7 +23,7 @@ func TestRestoredClusterKnowsEveryBenchmarkClient(t *testing.T) {
 		defer admin.Close()
 		if isRestored {
 			var extended bytes.Buffer
-			require.NoError(t, addClients(&file, &extended, clientCount))
+			require.NoError(t, bench.AddKnownClients(&file, &extended, clientCount))
 			if _, err := admin.Restore(t.Context(), &extended); err != nil {
 				t.Fatal(err)
 			}

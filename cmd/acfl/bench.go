@@ -41,6 +41,7 @@ type benchFlags struct {
 	warmUp, duration, drain, censusInterval time.Duration
 	startUnixSeconds                        int64
 	reportFile, historyFile                 string
+	clusterEndpoints                        []string
 	isKeyboard                              bool
 }
 
@@ -178,13 +179,14 @@ func runOnCluster[Result any](
 		debug.SetMemoryLimit(benchMemoryLimit)
 	}
 	f.options.Endpoints, f.options.Credentials = target.Endpoints, target.Credentials
-	f.options.Progress = command.ErrOrStderr()
+	f.options.Progress, f.clusterEndpoints = command.ErrOrStderr(), target.ClusterEndpoints
 	result, err := run(command.Context(), f.options)
 	return result, errors.Join(err, target.Close())
 }
 
 func newBenchAgeCommand() *cobra.Command {
 	var f benchFlags
+	var isPopulated bool
 	command := &cobra.Command{
 		Use:   "age",
 		Short: "Give the benchmark's task all its groups, and nine days of history",
@@ -198,7 +200,14 @@ so never use it on a production cluster. grouping.initial_seeds must be at least
 			if err := cmp.Or(f.completeOptions(command), checkReportDirectory(f.historyFile)); err != nil {
 				return err
 			}
-			history, err := runOnCluster(command, &f, bench.Age)
+			history, err := runOnCluster(command, &f, func(ctx context.Context, options bench.Options) (*bench.History, error) {
+				if isPopulated {
+					if err := bench.Populate(ctx, options, f.clusterEndpoints); err != nil {
+						return nil, fmt.Errorf("--populate: %w", err)
+					}
+				}
+				return bench.Age(ctx, options)
+			})
 			if err != nil {
 				return err
 			}
@@ -206,6 +215,7 @@ so never use it on a production cluster. grouping.initial_seeds must be at least
 		},
 	}
 	f.registerFlags(command)
+	command.Flags().BoolVar(&isPopulated, "populate", false, "first make the task, which must not exist yet, know all of --clients")
 	command.MarkFlagsOneRequired("history")
 	return command
 }

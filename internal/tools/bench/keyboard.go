@@ -15,7 +15,7 @@ const (
 	// recurrentShare of the parameters are in the LSTM.
 	recurrentShare = 0.1
 	// The ratio of these deviations sets the sizes of the differences of packed models. See journal/target-load.md.
-	initialDeviation, rareRowDeviation = 0.1, 0.008
+	initialDeviation, rareRowDeviation = 0.1, 0.0004
 	// The range of Config.DeltaBits: from no row of the vocabulary to all of them.
 	minDeltaBits, maxDeltaBits = 0.5, 3
 	minKeyboardParameterCount  = 10_000
