@@ -120,7 +120,9 @@ Rise and excess stay within their limits. The gaps do not return to their usual 
 
 Every fourth community is silent, and its group retires. The commits are as above. The other communities train for longer, so the gaps are lower.
 Rise and excess stay within their limits. Every run of `languages` and its nightly copy recovers 16 instead of 17: Catalan, one of the silent ones, is not recovered after its return.
-The cause was not found, and 0.3.1 was not run on this trace.
+That is an effect of the score, and not of the grouping. With seed 1, one group holds every Catalan and every Valencian client and no other, which is the right answer.
+Recovery counts the clients that checked in twice: 113 Catalan and 45 Valencian ones in the usual trace, a share of 71.5%. The absence repeats the check-ins of Valencian, which is not silent,
+so it has 52 and the share is 68.5%, under the required 70%. The wrong guess was a stale boundary after the group had shrunk; every test of that group had a separation of about 20.
 
 | Workload | Seed | Reporters | Groups | Recovered | Gap | Worst | Rise | Excess | Missed |
 |---|---|---|---|---|---|---|---|---|---|

@@ -51,7 +51,7 @@ func (p publisher) publishModel(ctx context.Context, group *Group, model Vector)
 // that is still random, and for a personal one, since an erasure would not find the copy.
 func (p publisher) computeCoverage(ctx context.Context, model Vector) (registry.Coverage, error) {
 	state := p.seed.GetState()
-	if p.state.Privacy != nil || state.CentroidMass == 0 || p.seed.HasPersonalCentroid() {
+	if p.state.Privacy != nil || !p.seed.HasSharedCentroid() {
 		return registry.Coverage{}, nil
 	}
 	var descent []float32
@@ -129,6 +129,7 @@ func (e *Epoch) dropObsoleteEntries(ctx context.Context, group *Group) {
 	}
 	excess := current.ListExcess(heads, e.MaxFormerEntryCount)
 	group.FormerEntries = slices.DeleteFunc(group.FormerEntries, func(entry *registry.Entry) bool {
-		return current.IsObsolete(entry.ID) || slices.Contains(excess, entry.ID)
+		// A private task always offers the head.
+		return e.previous.Privacy != nil && entry.Coverage.Region == nil || current.IsObsolete(entry.ID) || slices.Contains(excess, entry.ID)
 	})
 }

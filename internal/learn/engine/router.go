@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -80,6 +81,9 @@ func (r *Router) SelectModel(id uint64, client registry.Client) Deployment {
 	sent := client.Received
 	client.Received = r.registry.AddReceived(sent, client.Incumbent)
 	if deployment.Offer = s.selectOffer(r.registry, deployment.Head, client); client.Decides {
+		if deployment.Offer.ID.IsInitial() && s.Privacy == nil {
+			deployment.Offer = cmp.Or(r.registry.SelectFallback(), deployment.Offer)
+		}
 		deployment.IsIncumbentWithdrawn = s.isWithdrawn(client.Incumbent)
 		if received := r.registry.AddReceived(client.Received, deployment.Offer.ID); !slices.Equal(received, sent) {
 			deployment.Received = received.String()

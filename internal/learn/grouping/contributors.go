@@ -44,6 +44,9 @@ func isPersonal(clients []*ClientShare) bool {
 // HasPersonalCentroid reports whether the centroid can reveal the signature of a client.
 func (s *Seed) HasPersonalCentroid() bool { return isPersonal(s.state.CentroidClients) }
 
+// HasSharedCentroid reports whether the centroid is the mean of several clients, and so neither random nor personal.
+func (s *Seed) HasSharedCentroid() bool { return s.state.CentroidMass > 0 && !s.HasPersonalCentroid() }
+
 // EraseCentroidClients removes the references to clients from the centroid, and resets it if it is personal and has one of them.
 // It modifies the seed, which must not be in a pool, and leaves Centroid to the caller if isCentroidErased is set.
 func (s *Seed) EraseCentroidClients(clients []ClientKey) (isChanged, isCentroidErased bool) {

@@ -21,7 +21,7 @@ const (
 )
 
 // Coverage locates the clients of an entry in signature space. Under the zero Coverage they are unknown,
-// so the entry is offered only as a head, to the clients that no other entry covers.
+// so the entry is offered only to the clients that no other entry covers.
 type Coverage struct {
 	// Region is the anchor, which was the group's centroid, followed by a direction of equal length.
 	//

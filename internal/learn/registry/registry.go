@@ -14,6 +14,7 @@ package registry
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 )
@@ -116,18 +117,37 @@ func (r Registry) SelectOffer(headID ID, client Client) *Entry {
 	return offer
 }
 
-// IsObsolete reports whether the entry id leaves the registry unless it is a head. It does if it covers nobody, or
-// if a later entry for the same clients is of its group or has as much mass.
+// SelectFallback returns the entry that a deciding client is offered instead of the initial model, or nil.
+// It is a group's latest entry that has no anchor, and so stays reachable after that group's merge. Only a device can
+// tell whether such a model suits it, so several of them alternate as the registry changes.
+func (r Registry) SelectFallback() *Entry {
+	var entries []*Entry
+	for _, entry := range r.entries {
+		if entry.anchor == nil && !entry.ID.IsInitial() && r.latest[entry.ID.Group] == entry.ID {
+			entries = append(entries, entry.Entry)
+		}
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	return entries[rand.New(rand.NewPCG(r.entries[len(r.entries)-1].ID.Version, 0)).IntN(len(entries))]
+}
+
+// IsObsolete reports whether the entry id leaves the registry unless it is a head. It does only if a later entry for the
+// same clients is of its group or has as much mass. Without an anchor, its clients are taken to be those of its group.
 func (r Registry) IsObsolete(id ID) bool {
 	index, _ := r.findIndex(id)
 	entry := r.entries[index]
-	return r.isRemovable(id) && (entry.anchor == nil || slices.ContainsFunc(r.entries[index+1:], func(later loadedEntry) bool {
+	if entry.anchor == nil {
+		return r.latest[id.Group] != id
+	}
+	return r.isRemovable(id) && slices.ContainsFunc(r.entries[index+1:], func(later loadedEntry) bool {
 		if later.ID.Group == id.Group {
 			// Two noisy anchors of one community are not similar.
 			return entry.Coverage.IsNoisy && later.Coverage.IsNoisy || entry.hasSameClients(later)
 		}
 		return later.Mass >= entry.Mass && entry.hasSameClients(later)
-	}))
+	})
 }
 
 // ListExcess returns the oldest entries that are no head, beyond maxCount of those.
