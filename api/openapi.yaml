@@ -236,12 +236,37 @@ paths:
       security: [client: []]
       parameters:
         - $ref: "#/components/parameters/ClientID"
-        - {name: sequence, in: path, required: true, description: Increases; gaps are allowed, schema: {$ref: "#/components/schemas/ID"}}
-        - {name: Acfl-Ticket, in: header, required: true, schema: {type: string}}
-        - {name: Acfl-Example-Count, in: header, required: true, schema: {type: integer, minimum: 1, maximum: 4294967295}}
+        - &sequence {name: sequence, in: path, required: true, description: Increases; gaps are allowed, schema: {$ref: "#/components/schemas/ID"}}
+        - &ticket {name: Acfl-Ticket, in: header, required: true, schema: {type: string}}
+        - &exampleCount {name: Acfl-Example-Count, in: header, required: true, schema: {type: integer, minimum: 1, maximum: 4294967295}}
+        - {name: sha256, in: query, description: The digest of the body. It makes the upload resumable, schema: &digest {type: string, pattern: "^[0-9a-fA-F]{64}$"}}
       requestBody: {$ref: "#/components/requestBodies/Binary"}
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: resume_upload
+      tags: [clients]
+      summary: Send the rest of an interrupted upload
+      description: |
+        The content is the body from Upload-Offset to its end, and is empty if that is the body's length. Any node continues the upload.
+      security: [client: []]
+      parameters:
+        - $ref: "#/components/parameters/ClientID"
+        - *sequence
+        - *ticket
+        - *exampleCount
+        - {name: sha256, in: query, required: true, description: The digest of the whole body, schema: *digest}
+        - {name: Upload-Offset, in: header, required: true, schema: {type: integer, minimum: 1}}
+      requestBody: {content: {application/partial-upload: {}}}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        "409":
+          description: A conflict. After offset_mismatch, continue at Upload-Offset, or with a PUT if that is 0
+          headers:
+            Upload-Offset: {schema: {type: integer, minimum: 0}}
+          content:
+            application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/clients/{client_id}/updates/latest:
     get:
@@ -639,6 +664,7 @@ components:
             - body_timeout
             - task_mismatch
             - task_conflict
+            - offset_mismatch
             - sequence_conflict
             - sequence_superseded
             - operation_rejected

@@ -26,6 +26,7 @@ const (
 	CodeBodyTimeout         Code = "body_timeout"
 	CodeTaskMismatch        Code = "task_mismatch"
 	CodeTaskConflict        Code = "task_conflict"
+	CodeOffsetMismatch      Code = "offset_mismatch"
 	CodeSequenceConflict    Code = "sequence_conflict"
 	CodeSequenceSuperseded  Code = "sequence_superseded"
 	CodeOperationRejected   Code = "operation_rejected"
@@ -70,6 +71,7 @@ var StatusByCode = map[Code]int{
 	CodeBodyTimeout:         http.StatusRequestTimeout,
 	CodeTaskMismatch:        http.StatusConflict,
 	CodeTaskConflict:        http.StatusConflict,
+	CodeOffsetMismatch:      http.StatusConflict,
 	CodeSequenceConflict:    http.StatusConflict,
 	CodeSequenceSuperseded:  http.StatusConflict,
 	CodeOperationRejected:   http.StatusConflict,

@@ -43,7 +43,7 @@ func startProxyForAddresses(t *testing.T, nodes *localcluster.Cluster, firstAddr
 	site := strings.NewReplacer(
 		"node-1.example.com:8443", firstAddress, "node-2.example.com:8443", address, "node-3.example.com:8443", address,
 		"proxy_cache acfl_models;", "proxy_cache acfl_models; add_header X-Cache-Status $upstream_cache_status;",
-		"acfl.example.com", "node-1.acfl", "listen 443", "listen unix:"+socket, "/var/cache/acfl", "cache",
+		"acfl.example.com", "localhost", "listen 443", "listen unix:"+socket, "/var/cache/acfl", "cache",
 		"/etc/acfl-proxy/ca.pem", nodes.CredentialFiles.CAFile,
 		"/etc/acfl-proxy/certificate.pem", filepath.Join(nodeDirectory, "node.pem"), "/etc/acfl-proxy/key.pem", filepath.Join(nodeDirectory, "node-key.pem"),
 	).Replace(readFile(t, "nginx/acfl.conf"))
@@ -51,7 +51,7 @@ func startProxyForAddresses(t *testing.T, nodes *localcluster.Cluster, firstAddr
 		site += fmt.Sprintf("%s_temp_path %[1]s;\n", module)
 	}
 	configFile := filepath.Join(directory, "nginx.conf")
-	content := fmt.Appendf(nil, "daemon off; user %s; pid pid; events {} http { access_log off;\n%s}", require.Value(user.Current()).Username, site)
+	content := fmt.Appendf(nil, "daemon off; user %s; pid pid; worker_processes 4; worker_rlimit_nofile 16384; events { worker_connections 8192; } http { access_log off;\n%s}", require.Value(user.Current()).Username, site)
 	require.NoError(t, os.WriteFile(configFile, content, 0o600))
 	command := exec.CommandContext(t.Context(), "nginx", "-p", directory, "-c", configFile, "-e", "stderr")
 	command.Stderr, command.Cancel = t.Output(), func() error { return command.Process.Signal(syscall.SIGTERM) }

@@ -56,8 +56,8 @@ func checkErrorTable(t *testing.T, d *device) {
 	}
 	const format = `{"status":%d,"code":%q}`
 	for code, status := range api.StatusByCode {
-		// A conflict renumbers the update, which checkReinstallation covers.
-		if status < http.StatusInternalServerError && code != api.CodeSequenceConflict {
+		// A conflict renumbers the update, which checkReinstallation covers. No PUT gets offset_mismatch.
+		if status < http.StatusInternalServerError && code != api.CodeSequenceConflict && code != api.CodeOffsetMismatch {
 			isKept := d.isUpdateKept(status, fmt.Sprintf(format, status, code))
 			require.True(t, isKept == slices.Contains(keptCodes, code), "code %s: the update is kept = %v", code, isKept)
 		}

@@ -97,7 +97,8 @@ type Tickets struct {
 type Limits struct {
 	MemoryBytes             int64    `toml:"memory_bytes" comment:"Memory of the process, from which the sizes of its caches derive. At most 80% of the cgroup or the machine is used."`
 	MaxConnections          int      `toml:"max_connections" comment:"Beyond this count, the least recently active connection is closed."`
-	MaxBufferedBytes        int64    `toml:"max_buffered_bytes" comment:"Memory for the bodies of check-ins and uploads in progress."`
+	MaxBufferedBytes        int64    `toml:"max_buffered_bytes" comment:"Memory for the bodies of check-ins and uploads in progress. Further ones wait on disk."`
+	MaxSpooledBytes         int64    `toml:"max_spooled_bytes" comment:"Disk space of each task for slow and interrupted uploads."`
 	TransferTimeout         Duration `toml:"transfer_timeout" comment:"A body may take transfer_timeout plus its size divided by min_bytes_per_second."`
 	MinBytesPerSecond       int64    `toml:"min_bytes_per_second"`
 	ClientRequestsPerSecond float64  `toml:"client_requests_per_second" comment:"Sustained request rate of one client."`
@@ -121,9 +122,11 @@ func (d *Duration) UnmarshalText(text []byte) error {
 
 // The defaults that also apply to a node without a configuration file.
 const (
-	DefaultEpochInterval  = 2 * time.Second
-	DefaultTicketLifetime = 7 * 24 * time.Hour
-	DefaultMemoryBytes    = 12 << 30
+	DefaultEpochInterval    = 2 * time.Second
+	DefaultTicketLifetime   = 7 * 24 * time.Hour
+	DefaultMaxBufferedBytes = 512 << 20
+	DefaultMaxSpooledBytes  = 2 << 30
+	DefaultMemoryBytes      = 12 << 30
 )
 
 // NewDefault returns the values of the settings that a file may omit.
@@ -138,7 +141,8 @@ func NewDefault() Config {
 		Limits: Limits{
 			MemoryBytes:             DefaultMemoryBytes,
 			MaxConnections:          20_000,
-			MaxBufferedBytes:        512 << 20,
+			MaxBufferedBytes:        DefaultMaxBufferedBytes,
+			MaxSpooledBytes:         DefaultMaxSpooledBytes,
 			TransferTimeout:         Duration{30 * time.Second},
 			MinBytesPerSecond:       8 << 10,
 			ClientRequestsPerSecond: 20,

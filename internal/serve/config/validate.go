@@ -118,6 +118,7 @@ func (l Limits) validate(v *validator) {
 		minMemoryBytes, l.MemoryBytes)
 	requirePositive(v, "limits.max_connections", l.MaxConnections)
 	requirePositive(v, "limits.max_buffered_bytes", l.MaxBufferedBytes)
+	requirePositive(v, "limits.max_spooled_bytes", l.MaxSpooledBytes)
 	v.requireDuration("limits.transfer_timeout", l.TransferTimeout)
 	requirePositive(v, "limits.min_bytes_per_second", l.MinBytesPerSecond)
 	requirePositive(v, "limits.client_requests_per_second", l.ClientRequestsPerSecond)

@@ -26,6 +26,7 @@ import (
 	"github.com/acfl/acfl/internal/serve/ticket"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/storage/payload"
+	"github.com/acfl/acfl/internal/storage/spool"
 )
 
 const (
@@ -52,6 +53,7 @@ type Options struct {
 	Catalog       *catalog.Store
 	Capacity      *capacity.Monitor
 	Payloads      *payload.Store
+	Spool         *spool.Spool
 	Epochs        *epoch.Runner
 	Transport     *transport.Transport
 	Registerer    prometheus.Registerer

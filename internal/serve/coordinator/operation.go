@@ -141,6 +141,7 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 	if err := c.changeClient(ctx, computeClientKey(clientID), ledgerpb.ChangeClient_ACTION_ERASE); err != nil {
 		return err
 	}
+	c.Spool.DiscardClient(ctx, clientID)
 	// The first epoch removes the client from the groups and the reviewer. After the second, its payloads are garbage.
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
 	defer cancel()

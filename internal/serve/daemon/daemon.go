@@ -73,6 +73,8 @@ func convertConfig(settings config.Config) node.Options {
 		MemoryBytes:       computeMemoryBytes(settings.Limits.MemoryBytes),
 		WholeCopies:       settings.WholeCopies,
 		Grouping:          settings.Grouping,
+		MaxBufferedBytes:  settings.Limits.MaxBufferedBytes,
+		MaxSpooledBytes:   settings.Limits.MaxSpooledBytes,
 	}
 }
 

@@ -31,6 +31,7 @@ import (
 	"github.com/acfl/acfl/internal/serve/coordinator"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
+	"github.com/acfl/acfl/internal/storage/spool"
 )
 
 // The subdirectories of the data directory.
@@ -39,7 +40,8 @@ const (
 	payloadDirectory = "payloads"
 	blobDirectory    = "blobs"
 	sampleDirectory  = "samples"
-	// tasksDirectory has a directory NUMBER-NAME for each named task, with the three subdirectories above.
+	spoolDirectory   = "spool"
+	// tasksDirectory has a directory NUMBER-NAME for each named task, with the four subdirectories above.
 	tasksDirectory = "tasks"
 )
 
@@ -66,6 +68,8 @@ type Options struct {
 	WholeCopies bool
 	// Grouping becomes the cluster's setting if this node creates the task.
 	Grouping grouping.Config
+	// MaxBufferedBytes and MaxSpooledBytes are those of config.Limits.
+	MaxBufferedBytes, MaxSpooledBytes int64
 
 	// The remaining fields may be nil. Tests replace the disk, the network and the wall clock.
 	// DescribeAuthRules is auth.Verifier.DescribeRules. A node with a new disk serves only if a voter has the same rules.
@@ -81,6 +85,8 @@ func (o *Options) setDefaults() {
 	o.TicketLifetime = cmp.Or(o.TicketLifetime, config.DefaultTicketLifetime)
 	o.EpochInterval = cmp.Or(o.EpochInterval, config.DefaultEpochInterval)
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, config.DefaultMemoryBytes)
+	o.MaxBufferedBytes = cmp.Or(o.MaxBufferedBytes, config.DefaultMaxBufferedBytes)
+	o.MaxSpooledBytes = cmp.Or(o.MaxSpooledBytes, config.DefaultMaxSpooledBytes)
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Network = cmp.Or[transport.Network](o.Network, transport.TCP{})
 	o.Logger = cmp.Or(o.Logger, slog.Default())
@@ -123,6 +129,7 @@ type Node struct {
 	disk        capacity.Disk
 	bases       *catalog.BaseCache
 	taskSet     coordinator.TaskSet
+	bodyMemory  *spool.Memory
 	defaultTask *runningTask
 	// namedTasks is replaced by the holder of reconciling, and never modified.
 	namedTasks  atomic.Pointer[[]*runningTask]
@@ -144,6 +151,7 @@ func Start(options Options) (*Node, error) {
 	}
 	options.setDefaults()
 	node := &Node{options: options, bases: catalog.NewBaseCache(), reconciling: semaphore.NewWeighted(1), deletedTaskNumbers: map[uint64]bool{}, repaired: make(chan struct{}), startTime: time.Now()}
+	node.bodyMemory = spool.NewMemory(options.MaxBufferedBytes, ledger.MaxTaskCount, options.Registerer)
 	if err := node.startComponents(options); err != nil {
 		return nil, errors.Join(err, node.Close())
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/storage/payload"
 	"github.com/acfl/acfl/internal/storage/sample"
+	"github.com/acfl/acfl/internal/storage/spool"
 )
 
 // runningTask holds the components that a node has once for each task.
@@ -90,6 +91,13 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 	if err := samples.Load(); err != nil {
 		o.Logger.Warn("discarding the reviewer's stored samples", "error", err)
 	}
+	bodies, err := spool.Open(spool.Options{
+		FS: o.FS, Directory: o.getPath(spoolDirectory), MaxFileBytes: o.MaxSpooledBytes, Memory: n.bodyMemory,
+		Cluster: coordinator.SpoolCluster{Ledger: t.ledger, Payloads: payloads}, Transport: peers, Registerer: o.Registerer,
+	})
+	if err != nil {
+		return nil, err
+	}
 	monitor := capacity.NewMonitor(capacity.Options{
 		ConfiguredPeers: slices.Sorted(maps.Keys(o.Peers)), Ledger: t.ledger, Catalog: t.catalog, Payloads: payloads, Blobs: blobs, Reserve: reserve,
 		Transport: peers, Registerer: o.Registerer,
@@ -102,9 +110,9 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 		ClusterID: o.ClusterID, NodeID: o.NodeID, TaskName: record.Name, TicketKeys: o.TicketKeys, TicketLifetime: o.TicketLifetime,
 		Grouping: o.Grouping, Now: o.Now, Ledger: t.ledger, DefaultLedger: n.ledger, Catalog: t.catalog, Payloads: payloads, Epochs: epochs,
 		Capacity: monitor, Transport: peers, Registerer: o.Registerer, Tasks: &n.taskSet, Repaired: n.repaired,
-		CompleteRemoval: n.prepareToReconfigure,
+		CompleteRemoval: n.prepareToReconfigure, Spool: bodies,
 	})
-	t.lifetime = t.runInBackground(t.catalog.Maintain, monitor.Run, epochs.Run, epochs.MaintainSamples, t.coordinator.Run)
+	t.lifetime = t.runInBackground(t.catalog.Maintain, monitor.Run, epochs.Run, epochs.MaintainSamples, bodies.Run, t.coordinator.Run)
 	return t, nil
 }
 

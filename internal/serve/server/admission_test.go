@@ -19,11 +19,10 @@ const updateBytes = 200_000
 
 func newUpdateBody() io.Reader { return bytes.NewReader(make([]byte, updateBytes)) }
 
-func (f *fixture) waitForBufferedBytes(expected int64) {
+func (f *fixture) waitForEmptyMemory() {
 	f.Helper()
-	require.WaitUntil(f.T, testTimeout, fmt.Sprintf("%d bytes are buffered", expected), func() bool {
-		usedBytes, _ := f.server.clientBodies.getUsage()
-		return usedBytes == expected
+	require.WaitUntil(f.T, testTimeout, "no body is in memory", func() bool {
+		return f.server.tasks.(fakeTaskSet).memory.GetUsedBytes() == 0
 	})
 }
 
@@ -34,17 +33,17 @@ func TestBodiesArriveIntactInExactSizeBuffers(t *testing.T) {
 	coordinator := &fakeCoordinator{upload: func(request api.UploadRequest) (api.Receipt, error) {
 		return api.Receipt{Duplicate: bytes.Equal(request.Body, content), Epoch: uint64(cap(request.Body))}, nil
 	}}
-	// The smaller budget has no room to preallocate, so its buffers grow.
-	for _, budgetBytes := range []int64{100 * updateBytes, 2 * updateBytes} {
+	// The smaller budget has no room, so its bodies pass through a file.
+	for _, budgetBytes := range []int64{100 * updateBytes, updateBytes / 2} {
 		runOverEachProtocol(t, coordinator, func(options *Options) { options.Limits.MaxBufferedBytes = budgetBytes }, func(f *fixture) {
 			if receipt := f.requireReceipt(f.sendRequest(uploadTarget, bytes.NewReader(content))); !receipt.Duplicate || receipt.Epoch != updateBytes {
 				f.Errorf("equal = %t, capacity = %d", receipt.Duplicate, receipt.Epoch)
 			}
-			f.waitForBufferedBytes(0)
+			f.waitForEmptyMemory()
 			if !f.requireReceipt(f.sendRequest(uploadTarget, io.MultiReader(bytes.NewReader(content)))).Duplicate {
 				f.Error("a body of unknown length was altered")
 			}
-			f.waitForBufferedBytes(0)
+			f.waitForEmptyMemory()
 		})
 	}
 }
@@ -63,7 +62,7 @@ func TestTruncatedBody(t *testing.T) {
 	connection := f.openConnection().startUpload("alice", updateBytes, updateBytes-1, "")
 	require.NoError(t, connection.CloseWrite())
 	f.requireCode(connection.readReply(), api.CodeTruncatedBody)
-	f.waitForBufferedBytes(0)
+	f.waitForEmptyMemory()
 }
 
 func setShortTimeout(options *Options) {
@@ -76,7 +75,7 @@ func TestStalledBodyTimesOut(t *testing.T) {
 		reader, writer := io.Pipe()
 		defer writer.Close()
 		f.requireCode(f.sendRequest(uploadTarget, reader), api.CodeBodyTimeout)
-		f.waitForBufferedBytes(0)
+		f.waitForEmptyMemory()
 	})
 }
 
@@ -106,38 +105,21 @@ func TestRefusalPrecedesTheBody(t *testing.T) {
 	}
 }
 
-func TestStalledHeadersHoldLittleMemory(t *testing.T) {
-	const budgetBytes, stalledCount = 20 * updateBytes, 200
+func TestStalledUploadsOfManyClientsDoNotFillBudget(t *testing.T) {
+	t.Parallel()
+	const budgetBytes, stalledCount = 8 * updateBytes, 100
 	f := startServer(t, &fakeCoordinator{}, func(options *Options) { options.Limits.MaxBufferedBytes = budgetBytes })
 	var stalled []*rawConnection
 	for index := range stalledCount {
-		stalled = append(stalled, f.openConnection().startUpload(fmt.Sprint(index), updateBytes, 1, ""))
+		stalled = append(stalled, f.openConnection().startUpload(fmt.Sprint(index), updateBytes, copyBufferBytes+index*1000, ""))
+		f.requireReceipt(f.sendRequest(uploadTarget, newUpdateBody()))
 	}
-	const preallocatedCount = budgetBytes / preallocationDivisor / updateBytes
-	f.waitForBufferedBytes(preallocatedCount*updateBytes + (stalledCount-preallocatedCount)*initialBufferBytes)
-	f.requireReceipt(f.sendRequest(uploadTarget, newUpdateBody()))
-	for _, connection := range stalled {
-		_, err := connection.Write(make([]byte, updateBytes-1))
-		require.NoError(t, err)
+	f.waitForEmptyMemory()
+	for index, connection := range stalled {
+		require.Value(connection.Write(make([]byte, updateBytes-copyBufferBytes-index*1000)))
 		f.requireReceipt(connection.readReply())
 	}
-	f.waitForBufferedBytes(0)
-}
-
-func TestOldestIncompleteBodyIsEvicted(t *testing.T) {
-	t.Parallel()
-	f := startServer(t, &fakeCoordinator{}, func(options *Options) { options.Limits.MaxBufferedBytes = 2 * updateBytes })
-	oldest := f.openConnection().startUpload("oldest", updateBytes, updateBytes-1, "")
-	f.waitForBufferedBytes(updateBytes)
-	newer := f.openConnection().startUpload("newer", updateBytes, updateBytes-1, "")
-	f.waitForBufferedBytes(2 * updateBytes)
-	time.Sleep(evictionAge)
-	f.requireReceipt(f.sendRequest(uploadTarget, newUpdateBody()))
-	f.requireCode(oldest.readReply(), api.CodeOverloaded)
-	_, err := newer.Write([]byte{0})
-	require.NoError(t, err)
-	f.requireReceipt(newer.readReply())
-	f.waitForBufferedBytes(0)
+	f.waitForEmptyMemory()
 }
 
 // newBlockingCoordinator returns a coordinator whose uploads of clientID wait until release is closed.
@@ -150,18 +132,6 @@ func newBlockingCoordinator(clientID string) (coordinator *fakeCoordinator, ente
 		}
 		return api.Receipt{}, nil
 	}}, entered, release
-}
-
-func TestCompleteBodyIsNeverEvicted(t *testing.T) {
-	t.Parallel()
-	coordinator, entered, release := newBlockingCoordinator("first")
-	f := startServer(t, coordinator, func(options *Options) { options.Limits.MaxBufferedBytes = updateBytes })
-	first := f.openConnection().startUpload("first", updateBytes, updateBytes, "")
-	<-entered
-	time.Sleep(evictionAge)
-	f.requireCode(f.sendRequest(uploadTarget, newUpdateBody()), api.CodeOverloaded)
-	close(release)
-	f.requireReceipt(first.readReply())
 }
 
 func TestConcurrencyLimitAffectsOnlyItsClient(t *testing.T) {

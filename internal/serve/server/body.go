@@ -1,86 +1,120 @@
 package server
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/storage/spool"
 )
 
-const (
-	initialBufferBytes = 4 << 10
-	// bufferGrowthFactor bounds a growing buffer to this multiple of the bytes that have arrived.
-	bufferGrowthFactor = 4
-)
+// copyBufferBytes is the size of a TLS record, and all the memory that the body of a slow sender holds.
+const copyBufferBytes = 16 << 10
 
-// handleBody reads a body of at most maxBytes into memory from budget, and passes it to handle, which may keep it.
-func (e *exchange) handleBody(budget *bodyBudget, maxBytes int64, handle func(body []byte) error) error {
-	length := e.request.ContentLength
-	if length == 0 {
+var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
+
+// handleBody reads a client's body of at most maxBytes through the task's spool, and passes it to handle, which may keep it.
+func (e *exchange) handleBody(maxBytes int64, handle func(body []byte) error) error {
+	if e.request.ContentLength == 0 {
 		return handle(nil)
 	}
-	if length > maxBytes {
-		return api.NewProblem(api.CodeBodyTooLarge, "the body has %d bytes; the limit is %d", length, maxBytes)
-	}
-	capacityLimit := length
-	if length < 0 {
-		// The extra byte reveals an oversized body of unknown length.
-		capacityLimit = maxBytes + 1
-	}
-	if err := e.controller.SetReadDeadline(e.computeDeadline(capacityLimit)); err != nil {
-		return err
-	}
-	r := budget.openReservation(e.taskName, func() {
-		// This fails only on a closed connection, where the read fails too.
-		_ = e.controller.SetReadDeadline(time.Unix(1, 0))
-	})
-	defer r.releaseBytes()
-	body, err := e.readBody(r, capacityLimit)
-	if evicted := r.finishReading(); evicted {
-		e.body = bodyFailed
-		return api.NewProblem(api.CodeOverloaded, "the body arrived too slowly while the node was short of memory")
-	}
+	body, err := e.openBody(0, maxBytes)
 	if err != nil {
 		return err
 	}
-	if int64(len(body)) > maxBytes {
-		return api.NewProblem(api.CodeBodyTooLarge, "the body exceeds the limit of %d bytes", maxBytes)
+	defer body.Close(false)
+	data, err := e.receiveBody(body, maxBytes)
+	if err != nil {
+		return err
 	}
-	e.body, e.processingStart = bodyComplete, time.Now()
-	return handle(body)
+	return handle(data)
 }
 
-// readBody reads until the end of the body, or until it has capacityLimit bytes.
-func (e *exchange) readBody(r *reservation, capacityLimit int64) ([]byte, error) {
-	var body []byte
-	if e.request.ContentLength > 0 && r.preallocateBytes(capacityLimit) {
-		body = make([]byte, 0, capacityLimit)
+// openBody returns an empty body for prefixBytes and the request's content, which together may have maxBytes.
+func (e *exchange) openBody(prefixBytes, maxBytes int64) (*spool.Body, error) {
+	length := e.request.ContentLength
+	if max(0, length) > maxBytes-prefixBytes {
+		return nil, newBodyTooLargeProblem(maxBytes)
 	}
-	for int64(len(body)) < capacityLimit {
-		if len(body) == cap(body) {
-			capacity := min(capacityLimit, max(initialBufferBytes, bufferGrowthFactor*int64(len(body))))
-			reservedBytes := capacity
-			if len(body) > 0 && !e.hasConcurrentRequest {
-				reservedBytes = max(capacity, e.request.ContentLength)
-			}
-			if !r.growBytes(reservedBytes) {
-				return nil, api.NewProblem(api.CodeOverloaded, "the node's memory for request bodies (limits.max_buffered_bytes) is full")
-			}
-			body = append(make([]byte, 0, capacity), body...)
+	if length >= 0 {
+		length += prefixBytes
+	}
+	return e.coordinator.GetSpool().NewBody(e.clientID, length), nil
+}
+
+// receiveBody appends a content of at most maxBytes to body, and returns all of body.
+func (e *exchange) receiveBody(body *spool.Body, maxBytes int64) (data []byte, err error) {
+	if err = e.copyContent(body, maxBytes); err == nil {
+		// The wait for memory is bounded, since a closed connection is not always noticed.
+		ctx, cancel := context.WithDeadline(e.ctx, e.computeDeadline(0))
+		defer cancel()
+		data, err = body.Load(ctx)
+	}
+	if _, isProblem := errors.AsType[*api.Problem](err); err == nil || isProblem {
+		return data, err
+	}
+	// The coordinator has not seen the request, so this is a refusal. The cause can name files, and is only logged.
+	return nil, fmt.Errorf("%w: %w", api.NewProblem(api.CodeOverloaded, "the node has no space for the body"), err)
+}
+
+// handleOperatorBody is handleBody for an admin, who needs no task and whom client load must not lock out.
+func (s *Server) handleOperatorBody(e *exchange, maxBytes int64, handle func(body []byte) error) error {
+	capacity := e.request.ContentLength
+	if capacity > maxBytes {
+		return newBodyTooLargeProblem(maxBytes)
+	}
+	reservedBytes := capacity
+	if capacity < 0 {
+		capacity, reservedBytes = 0, maxBytes
+	}
+	if !s.operatorMemory.TryAcquire(reservedBytes) {
+		return api.NewProblem(api.CodeOverloaded, "other admin requests hold the node's memory for their bodies")
+	}
+	defer s.operatorMemory.Release(reservedBytes)
+	body := bytes.NewBuffer(make([]byte, 0, capacity))
+	if err := e.copyContent(body, maxBytes); err != nil {
+		return err
+	}
+	return handle(body.Bytes())
+}
+
+// copyContent copies the request's content, which may have maxBytes, to output.
+func (e *exchange) copyContent(output io.Writer, maxBytes int64) error {
+	length := e.request.ContentLength
+	if length < 0 {
+		length = maxBytes
+	}
+	if err := e.controller.SetReadDeadline(e.computeDeadline(length)); err != nil {
+		return err
+	}
+	buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
+	defer copyBuffers.Put(buffer)
+	// Only full buffers are written, since a slow link delivers small parts, and each write to a file has a fixed cost.
+	for input := (&io.LimitedReader{R: e, N: maxBytes + 1}); ; {
+		count, readErr := io.ReadFull(input, buffer[:])
+		if input.N == 0 {
+			return newBodyTooLargeProblem(maxBytes)
 		}
-		count, err := e.Read(body[len(body):cap(body)])
-		body = body[:len(body)+count]
-		r.recordProgress(int64(len(body)), e.limits.MinBytesPerSecond)
-		if errors.Is(err, io.EOF) {
-			break
+		if _, err := output.Write(buffer[:count]); err != nil {
+			return err
 		}
-		if err != nil {
-			return nil, err
+		if errors.Is(readErr, io.EOF) || errors.Is(readErr, io.ErrUnexpectedEOF) {
+			e.processingStart = time.Now()
+			return nil
+		} else if readErr != nil {
+			return readErr
 		}
 	}
-	return body, nil
+}
+
+func newBodyTooLargeProblem(maxBytes int64) error {
+	return api.NewProblem(api.CodeBodyTooLarge, "the body exceeds the limit of %d bytes", maxBytes)
 }
 
 // Read reads the request's body. Its errors other than io.EOF are problems.

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"strconv"
 	"strings"
 
 	"github.com/acfl/acfl/api"
@@ -37,7 +36,7 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	}
 	var reply api.CheckInReply
 	// The download comes after handleBody, so that a slow reader holds none of the budget.
-	err = e.handleBody(s.clientBodies, maxBytes, func(body []byte) error {
+	err = e.handleBody(maxBytes, func(body []byte) error {
 		request.Body = body
 		reply, err = e.coordinator.CheckIn(e.ctx, request)
 		return err
@@ -59,30 +58,6 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	e.setIntegerHeader(api.HeaderSettingsVersion, reply.SettingsVersion)
 	e.setIntegerHeader(api.HeaderCost, reply.Cost)
 	return e.writeCheckInModel(model)
-}
-
-func (s *Server) uploadUpdate(e *exchange) error {
-	sequence, err := e.parsePathInteger("sequence")
-	if err != nil {
-		return err
-	}
-	request := api.UploadRequest{ClientID: e.clientID, Sequence: sequence, Ticket: e.request.Header.Get(api.HeaderTicket), IsCohortMember: e.isCohortMember}
-	// The coordinator refuses a count of 0, but only after it has looked for a duplicate.
-	if count, err := strconv.ParseUint(e.request.Header.Get(api.HeaderExampleCount), 10, 32); err == nil {
-		request.ExampleCount = uint32(count)
-	}
-	maxBytes, err := e.coordinator.AdmitUpload(e.ctx, e.clientID, sequence)
-	if err != nil {
-		return err
-	}
-	return e.handleBody(s.clientBodies, maxBytes, func(body []byte) error {
-		request.Body = body
-		receipt, err := e.coordinator.Upload(e.ctx, request)
-		if err == nil && receipt.IsEvaluationRequested {
-			e.Header().Set(api.HeaderEvaluate, api.EvaluateOffer)
-		}
-		return e.writeResult(receipt, err)
-	})
 }
 
 func (s *Server) getLatestReceipt(e *exchange) error {

@@ -33,13 +33,6 @@ func newClientLimiter(limits config.Limits) (*clientLimiter, error) {
 	return &clientLimiter{limits: limits, usages: usages}, err
 }
 
-// admitRequest is acquireSlot for e, in which it records whether the client has another request in progress.
-func (l *clientLimiter) admitRequest(e *exchange, clientID string) (*clientUsage, error) {
-	usage, err := l.acquireSlot(e.taskName, clientID)
-	e.hasConcurrentRequest = err == nil && usage.activeCount.Load() > 1
-	return usage, err
-}
-
 // acquireSlot admits one request of clientID. The caller must call releaseSlot when that request ends.
 func (l *clientLimiter) acquireSlot(taskName, clientID string) (*clientUsage, error) {
 	usage, ok := l.usages.Get(clientKey{taskName, clientID})

@@ -55,19 +55,19 @@ func (e *exchange) setEvaluationHeaders(request api.EvaluationRequest, offer api
 }
 
 func (s *Server) reportEvaluation(e *exchange) error {
-	return handleReport(s, e, api.MaxEvaluationReportBytes, e.coordinator.ReportEvaluation)
+	return handleReport(e, api.MaxEvaluationReportBytes, e.coordinator.ReportEvaluation)
 }
 
 func (s *Server) reportMetrics(e *exchange) error {
-	return handleReport(s, e, api.MaxMetricsReportBytes, e.coordinator.ReportMetrics)
+	return handleReport(e, api.MaxMetricsReportBytes, e.coordinator.ReportMetrics)
 }
 
 // handleReport sheds a report like a check-in, since another client can report instead.
-func handleReport[Report any](s *Server, e *exchange, maxBytes int64, submit func(context.Context, string, Report) error) error {
+func handleReport[Report any](e *exchange, maxBytes int64, submit func(context.Context, string, Report) error) error {
 	if _, err := e.coordinator.AdmitCheckIn(e.ctx, e.clientID); err != nil {
 		return err
 	}
-	return e.handleBody(s.clientBodies, maxBytes, func(body []byte) error {
+	return e.handleBody(maxBytes, func(body []byte) error {
 		var report Report
 		if err := decodeJSON(body, &report); err != nil {
 			return err

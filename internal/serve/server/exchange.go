@@ -40,8 +40,6 @@ type exchange struct {
 	isCohortMember  bool
 	body            bodyState
 	mustDiscardBody bool
-	// hasConcurrentRequest is true if the client had another request in progress when this one was admitted.
-	hasConcurrentRequest bool
 	// replyDeadline, if set, bounds all writes of a body of known length together.
 	replyDeadline time.Time
 	// isReplyUnbounded lets the caller read at any speed.

@@ -12,15 +12,20 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/serve/auth"
 	"github.com/acfl/acfl/internal/serve/config"
+	"github.com/acfl/acfl/internal/storage/spool"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -86,14 +91,46 @@ func (f *fakeCoordinator) WriteBackup(_ context.Context, writer io.Writer) error
 	return f.backup(writer)
 }
 
-// fakeTaskSet serves every task name with one coordinator.
+// fakeTaskSet serves every task name with one coordinator, and a spool of its own.
 type fakeTaskSet struct {
 	TaskSet
 	coordinator Coordinator
+	memory      *spool.Memory
+	getSpool    func(taskName string) *spool.Spool
 }
 
-func (f fakeTaskSet) UseTask(ctx context.Context, _ string, use func(context.Context, Coordinator) error) error {
-	return use(ctx, f.coordinator)
+func newFakeTaskSet(coordinator Coordinator, limits config.Limits) fakeTaskSet {
+	memory, spools := spool.NewMemory(limits.MaxBufferedBytes, ledger.MaxTaskCount, nil), map[string]*spool.Spool{}
+	var mutex sync.Mutex
+	return fakeTaskSet{coordinator: coordinator, memory: memory, getSpool: func(taskName string) *spool.Spool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if spools[taskName] == nil {
+			peers := require.Value(transport.New(transport.Options{ClusterID: "test", NodeID: 1, Network: transport.TCP{}}))
+			spools[taskName] = require.Value(spool.Open(spool.Options{
+				FS: vfs.NewMem(), Directory: "spool", MaxFileBytes: limits.MaxSpooledBytes, Memory: memory, Cluster: oneNodeCluster{}, Transport: peers,
+			}))
+		}
+		return spools[taskName]
+	}}
+}
+
+type oneNodeCluster struct{}
+
+func (oneNodeCluster) GetVoters() []uint64                   { return []uint64{1} }
+func (oneNodeCluster) GetOpenEpoch() uint64                  { return 1 }
+func (oneNodeCluster) GetErasedEpoch(string) (uint64, error) { return 0, nil }
+func (oneNodeCluster) GetSpareBytes() int64                  { return 1 << 40 }
+
+type coordinatorWithSpool struct {
+	Coordinator
+	spool *spool.Spool
+}
+
+func (c coordinatorWithSpool) GetSpool() *spool.Spool { return c.spool }
+
+func (f fakeTaskSet) UseTask(ctx context.Context, name string, use func(context.Context, Coordinator) error) error {
+	return use(ctx, coordinatorWithSpool{f.coordinator, f.getSpool(name)})
 }
 
 func (fakeTaskSet) IsJoining() bool { return false }
@@ -118,7 +155,7 @@ func startServer(t *testing.T, coordinator Coordinator, configure func(*Options)
 	if configure != nil {
 		configure(&options)
 	}
-	server, err := New(fakeTaskSet{coordinator: coordinator}, options)
+	server, err := New(newFakeTaskSet(coordinator, options.Limits), options)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

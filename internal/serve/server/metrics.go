@@ -12,23 +12,11 @@ type metrics struct {
 	durations *prometheus.HistogramVec
 }
 
-func newMetrics(registerer prometheus.Registerer, connections *connectionTable, bodies *bodyBudget) *metrics {
+func newMetrics(registerer prometheus.Registerer, connections *connectionTable) *metrics {
 	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "acfl_http_open_connections", Help: "Open client and operator connections.",
 	}, func() float64 { return float64(connections.open.Len()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "acfl_http_buffered_bytes", Help: "Memory held by the bodies of check-ins and uploads in progress.",
-	}, func() float64 {
-		usedBytes, _ := bodies.getUsage()
-		return float64(usedBytes)
-	})
-	factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "acfl_http_evicted_bodies_total", Help: "Slow bodies that were dropped to free memory.",
-	}, func() float64 {
-		_, evictionCount := bodies.getUsage()
-		return float64(evictionCount)
-	})
 	return &metrics{
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "acfl_http_requests_total", Help: "Replies by route and HTTP status code.",

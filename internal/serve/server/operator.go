@@ -15,7 +15,7 @@ import (
 const maxJSONBytes = 1 << 20
 
 func (s *Server) readJSON(e *exchange, document any) error {
-	return e.handleBody(s.operatorBodies, maxJSONBytes, func(body []byte) error { return decodeJSON(body, document) })
+	return s.handleOperatorBody(e, maxJSONBytes, func(body []byte) error { return decodeJSON(body, document) })
 }
 
 // decodeJSON decodes body into document. An empty body leaves it unchanged; an unknown field is refused.
@@ -41,7 +41,7 @@ func (s *Server) createTask(e *exchange) error {
 	} else if hasAudit {
 		options = append(options, api.WithAudit)
 	}
-	return e.handleBody(s.operatorBodies, task.MaxTaskBytes, func(body []byte) (err error) {
+	return s.handleOperatorBody(e, task.MaxTaskBytes, func(body []byte) (err error) {
 		var created api.Task
 		var isNew bool
 		if query := e.request.URL.Query(); query.Has(api.PredecessorParameter) {

@@ -38,7 +38,7 @@ func (s *Server) listClientTasks(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	usage, err := s.clients.admitRequest(e, e.clientID)
+	usage, err := s.clients.acquireSlot(e.taskName, e.clientID)
 	if err != nil {
 		return err
 	}

@@ -130,7 +130,7 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	return s.tasks.UseTask(e.ctx, e.taskName, func(ctx context.Context, coordinator Coordinator) error {
 		e.ctx, e.coordinator = ctx, coordinator
 		if identity.ClientID != "" {
-			usage, err := s.clients.admitRequest(e, identity.ClientID)
+			usage, err := s.clients.acquireSlot(e.taskName, identity.ClientID)
 			if err != nil {
 				e.delayRefusal()
 				return err
@@ -235,7 +235,7 @@ func (s *Server) writeProblem(r route, e *exchange, err error) {
 		panic(http.ErrAbortHandler)
 	}
 	s.metrics.problems.WithLabelValues(string(problem.Code)).Inc()
-	s.options.Logger.LogAttrs(e.ctx, slog.LevelDebug, "request refused", slog.String("route", r.name), slog.String("code", string(problem.Code)))
+	s.options.Logger.LogAttrs(e.ctx, slog.LevelDebug, "request refused", slog.String("route", r.name), slog.Any("error", err))
 	switch problem.Status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		e.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(maxRetryAfterSeconds)))

@@ -57,6 +57,7 @@ func (s *Server) listAPIRoutes() []route {
 		{"list_client_tasks", "GET /v1/clients/{client_id}/tasks", clientRoles, s.listClientTasks},
 		{"get_frozen_tensors", "GET /v1/task/frozen", modelRoles, s.getFrozenTensors},
 		{"upload", "PUT /v1/clients/{client_id}/updates/{sequence}", clientRoles, s.uploadUpdate},
+		{"resume_upload", "POST /v1/clients/{client_id}/updates/{sequence}", clientRoles, s.uploadUpdate},
 		{"get_latest_receipt", "GET /v1/clients/{client_id}/updates/latest", clientRoles, s.getLatestReceipt},
 		{"get_group_model", "GET /v1/groups/{id}/model", modelRoles, s.getGroupModel},
 		{"get_model", "GET " + api.ModelsPath + "{name}", modelRoles, s.getNamedModel},

@@ -15,13 +15,14 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/serve/auth"
 	"github.com/acfl/acfl/internal/serve/config"
+	"github.com/acfl/acfl/internal/storage/spool"
 )
 
 const (
@@ -68,6 +69,7 @@ type Coordinator interface {
 	// AddFrozenTensors completes the body of a model, which holds only trainable tensors.
 	AddFrozenTensors(ctx context.Context, body []byte) (parts [][]byte, err error)
 
+	GetSpool() *spool.Spool
 	// AdmitCheckIn and AdmitUpload run before the body is read.
 	AdmitCheckIn(ctx context.Context, clientID string) (maxBodyBytes int64, err error)
 	AdmitUpload(ctx context.Context, clientID string, sequence uint64) (maxBodyBytes int64, err error)
@@ -128,10 +130,9 @@ type Server struct {
 	clients         *clientLimiter
 	anonymous       anonymousReplies
 	anonymousMemory *anonymousBudget
-	// Operators have their own budget, so that client load cannot lock them out.
-	clientBodies, operatorBodies *bodyBudget
-	crossOrigin                  http.CrossOriginProtection
-	failureLog                   rate.Sometimes
+	operatorMemory  *semaphore.Weighted
+	crossOrigin     http.CrossOriginProtection
+	failureLog      rate.Sometimes
 }
 
 // New returns a Server for tasks. options.Limits must be valid. If tasks is nil, the Server is unavailable until SetTasks.
@@ -141,8 +142,7 @@ func New(tasks TaskSet, options Options) (*Server, error) {
 		options:         options,
 		mux:             http.NewServeMux(),
 		anonymousMemory: newAnonymousBudget(),
-		clientBodies:    newBodyBudget(options.Limits.MaxBufferedBytes, options.Limits.MaxBufferedBytes/ledger.MaxTaskCount),
-		operatorBodies:  newBodyBudget(2*task.MaxTaskBytes, 0),
+		operatorMemory:  semaphore.NewWeighted(2 * task.MaxTaskBytes),
 		failureLog:      rate.Sometimes{Interval: failureLogInterval},
 	}
 	s.hasTasks.Store(tasks != nil)
@@ -153,7 +153,7 @@ func New(tasks TaskSet, options Options) (*Server, error) {
 	if s.clients, err = newClientLimiter(options.Limits); err != nil {
 		return nil, err
 	}
-	s.metrics = newMetrics(options.Registry, s.connections, s.clientBodies)
+	s.metrics = newMetrics(options.Registry, s.connections)
 	for _, r := range append(s.listAPIRoutes(), s.listOtherRoutes()...) {
 		s.mux.Handle(r.pattern, s.newHandler(r))
 	}

@@ -144,7 +144,7 @@ func TestUnknownOutcomeHidesItsCauseAndHasAJitteredRetryAfter(t *testing.T) {
 func TestPanicGivesAnInternalErrorAndReleasesTheBody(t *testing.T) {
 	f := startServer(t, &fakeCoordinator{upload: func(api.UploadRequest) (api.Receipt, error) { panic("test") }}, nil)
 	f.requireCode(f.sendRequest(uploadTarget, strings.NewReader("body")), api.CodeInternal)
-	f.waitForBufferedBytes(0)
+	f.waitForEmptyMemory()
 }
 
 func TestFailedBackupIsNeverACompleteReply(t *testing.T) {

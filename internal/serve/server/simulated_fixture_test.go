@@ -50,7 +50,7 @@ func runInSimulatedTime(t *testing.T, coordinator Coordinator, configure func(*O
 		if configure != nil {
 			configure(&options)
 		}
-		server, listener := require.Value(New(fakeTaskSet{coordinator: coordinator}, options)), make(pipeListener)
+		server, listener := require.Value(New(newFakeTaskSet(coordinator, options.Limits), options)), make(pipeListener)
 		served := make(chan error)
 		go func() { served <- server.Serve(listener) }()
 		t.Cleanup(func() {
