@@ -31,7 +31,6 @@ const (
 	maxStaleHours, ticketsPerGroup = 6, 25
 	// firstDeltaDeviation stands for the task's early training, which moves every row by about its own size.
 	firstDeltaDeviation = 0.7 * initialDeviation
-	agingConcurrency    = 32
 )
 
 // ager drives one task through roundAges.
@@ -134,7 +133,7 @@ func (a *ager) runRound(ctx context.Context, index int) error {
 	if _, err := a.admin.Flush(ctx, api.FlushRequest{AdvanceSeconds: advance.Seconds()}); err != nil {
 		return err
 	}
-	err := runConcurrently(ctx, a.Config.GroupCount*clientsPerRound, agingConcurrency, func(ctx context.Context, index int) error {
+	err := runConcurrently(ctx, a.Config.GroupCount*clientsPerRound, func(ctx context.Context, index int) error {
 		selected := a.newPhone(index / clientsPerRound)
 		baseName, err := a.trainClient(ctx, selected, a.workload.drawSignature(selected), a.deltas[rand.N(len(a.deltas))])
 		a.mutex.Lock()
@@ -184,7 +183,7 @@ func (a *ager) claimGroups(ctx context.Context) error {
 			return fmt.Errorf("only %d of %d hidden groups got a group: raise grouping.initial_seeds in each node's file "+
 				"before the task is created, and see disk_group_limit in the status", len(isClaimed), len(hasGroup))
 		}
-		err := runConcurrently(ctx, len(claimants)*clientsPerRound, agingConcurrency, func(ctx context.Context, index int) error {
+		err := runConcurrently(ctx, len(claimants)*clientsPerRound, func(ctx context.Context, index int) error {
 			community := claimants[index/clientsPerRound]
 			_, err := a.trainClient(ctx, a.newPhone(community), a.workload.centroids[community], delta)
 			return err
@@ -230,7 +229,7 @@ func (a *ager) waitForReleases(ctx context.Context) error {
 // collectTickets checks in clients that upload only in a later run.
 func (a *ager) collectTickets(ctx context.Context) error {
 	groupCount := a.Config.GroupCount
-	return runConcurrently(ctx, groupCount*ticketsPerGroup, agingConcurrency, func(ctx context.Context, index int) error {
+	return runConcurrently(ctx, groupCount*ticketsPerGroup, func(ctx context.Context, index int) error {
 		community := index
 		if index >= groupCount {
 			community = a.workload.selectCommunity(rand.Float64(), groupCount)
@@ -250,7 +249,8 @@ func (a *ager) collectTickets(ctx context.Context) error {
 }
 
 // runConcurrently calls run for each index below count, until one call fails.
-func runConcurrently(ctx context.Context, count, concurrency int, run func(ctx context.Context, index int) error) error {
+func runConcurrently(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
+	const concurrency = 32
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
 	for index := 0; index < count && groupContext.Err() == nil; index++ {

@@ -37,11 +37,11 @@ func TestArrivalsFollowTheirRatesOrTheInvitations(t *testing.T) {
 			options := startServer(t, func(_ *fakecluster.Cluster, w http.ResponseWriter, r *http.Request) bool {
 				switch {
 				case !strings.HasSuffix(r.URL.Path, "/checkins"):
-				case r.Header.Get(headerInvitation) != "":
+				case r.Header.Get(api.HeaderInvitation) != "":
 					invitedCount.Add(1)
 				case r.ContentLength > 0:
 				case askCount.Add(1)%10 == 0:
-					w.Header().Set(headerInvitation, "invitation")
+					w.Header().Set(api.HeaderInvitation, "invitation")
 				default:
 					w.Header().Set(api.HeaderNextUpload, "60")
 				}

@@ -107,7 +107,7 @@ func (s *shard) takeCensuses(ctx context.Context) {
 		groups := make([]uint64, len(phones))
 		censusContext, cancel := context.WithDeadline(ctx, endTime.Add(duration))
 		// A census that times out leaves group 0.
-		_ = runConcurrently(censusContext, len(phones), agingConcurrency, func(ctx context.Context, index int) (err error) {
+		_ = runConcurrently(censusContext, len(phones), func(ctx context.Context, index int) (err error) {
 			syncutil.Sleep(ctx, time.Until(endTime.Add(-duration*time.Duration(len(phones)-index)/time.Duration(len(phones)))))
 			groups[index], err = s.findGroup(ctx, phones[index].id, s.workload.drawSignature(phones[index]))
 			return err

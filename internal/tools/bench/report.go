@@ -228,8 +228,12 @@ func (m *Measurements) addShards(other *Measurements) {
 // WriteSummary prints the main figures.
 func (r *Report) WriteSummary(w io.Writer) {
 	m := r.Measurements
+	offeredRate := m.Config.Rate * float64(len(m.Shards)) / float64(m.Config.ShardCount)
+	if m.Config.IsPaced {
+		offeredRate = float64(m.sumSeconds(m.Config.WarmUpSeconds, len(m.Seconds)).OfferedCount) / float64(m.Config.DurationSeconds)
+	}
 	fmt.Fprintf(w, "rate:       %.0f check-ins/s acknowledged, of %.0f offered; %.2f%% within %v\n",
-		r.CheckInsPerSecond, m.Config.Rate*float64(len(m.Shards))/float64(m.Config.ShardCount), 100*r.OnTimeShare, onTimeLatency)
+		r.CheckInsPerSecond, offeredRate, 100*r.OnTimeShare, onTimeLatency)
 	fmt.Fprintf(w, "latency:    p50 %.1f ms, p99 %.1f ms, max %.1f ms; p99 of download %.1f ms, upload %.1f ms, apply lag %.0f ms\n",
 		r.AckP50, r.AckP99, r.AckMax, r.DownloadP99, r.UploadP99, r.ApplyLagP99)
 	fmt.Fprintf(w, "evaluation: p99 %.1f ms; with it, %.2f%% of all check-ins on time, p99 %.1f ms\n",

@@ -60,8 +60,6 @@ func (s *connectionScope) startEvaluation() {
 
 func (s *connectionScope) skipsModels() bool { return s.isHeadersOnly || s.isAsking }
 
-const headerInvitation = "Acfl-Invitation"
-
 // addCheckInHeaders returns a copy of request with the headers of the scope's state.
 func (s *connectionScope) addCheckInHeaders(request *http.Request) *http.Request {
 	request = request.Clone(request.Context())
@@ -72,7 +70,7 @@ func (s *connectionScope) addCheckInHeaders(request *http.Request) *http.Request
 		request.Header.Set(api.HeaderDecide, api.HeaderTrue)
 		request.Header.Set(api.HeaderEvaluate, api.EvaluateOffer)
 	} else if s.invitation != "" {
-		request.Header.Set(headerInvitation, s.invitation)
+		request.Header.Set(api.HeaderInvitation, s.invitation)
 	}
 	// The model that an earlier check-in only named is not held.
 	request.Header.Del(api.HeaderHave)
@@ -114,7 +112,7 @@ func (t scopedTransport) RoundTrip(request *http.Request) (reply *http.Response,
 		reply, err = scope.sendToRandomHost(request, t.randomHosts)
 	}
 	if err == nil && isCheckIn && scope.isAsking {
-		scope.invitation, scope.isDeferred = reply.Header.Get(headerInvitation), reply.Header.Get(api.HeaderNextUpload) != ""
+		scope.invitation, scope.isDeferred = reply.Header.Get(api.HeaderInvitation), reply.Header.Get(api.HeaderNextUpload) != ""
 	}
 	if err == nil {
 		scope.byteCounts.addCounts(Counts{SentBytes: uint64(request.ContentLength), ReceivedBytes: uint64(max(0, reply.ContentLength))})
