@@ -18,22 +18,27 @@ func newGroupsCommand() *cobra.Command {
 		Short: "List the live groups",
 		Long: `List the live groups.
 
-  SUPPORT      decaying sum of balance weights; proportional to the count of active clients
+  CLIENTS      estimated number of active clients, and their share of the task's
+  SUPPORT      decaying sum of balance weights
   SERVED LOSS  held-out loss that clients report for the model of their check-in
   LOCAL LOSS   held-out loss that they report for a model trained on their own data alone
   WORSE SHARE  share of reports whose served loss exceeds their local loss
   IDLE         time since the group's last update
+  INTERVAL     time for which a client of a converged group is deferred after its update
+  FAILURES     share of the reported rounds that failed, by reason
   LOCALES      the most frequent locale hints of its clients
   CHECKPOINTS  versions that "acfl group rollback" accepts
 
-The losses and the share are running means over about the last 100 clients, so they lag behind
-a model that improves quickly.`,
+Each declared metric has a column too. The losses and the worse share are running means over
+about the last 100 clients, so they lag behind a model that improves quickly.`,
 	},
 		func(call operatorCall) (api.GroupList, error) { return call.admin.ListGroups(call.ctx) }, printGroups)
 }
 
 func printGroups(output io.Writer, list api.GroupList) {
-	fmt.Fprintln(output, "GROUP\tNAME\tUPDATES\tSUPPORT\tSERVED LOSS\tLOCAL LOSS\tWORSE SHARE\tIDLE\tPINNED\tLOCALES\tCHECKPOINTS")
+	names := listMetricNames(list.Groups, getMetricMeans)
+	fmt.Fprintf(output, "GROUP\tNAME\tUPDATES\tSUPPORT\tSERVED LOSS\tLOCAL LOSS\tWORSE SHARE\tIDLE\tPINNED\tLOCALES\tCHECKPOINTS")
+	fmt.Fprintf(output, "\tCLIENTS\tINTERVAL\tFAILURES%s\n", formatMetricHeadings(names))
 	for _, group := range list.Groups {
 		var checkpoints []string
 		for _, checkpoint := range group.Checkpoints {
@@ -43,9 +48,11 @@ func printGroups(output io.Writer, list api.GroupList) {
 			}
 			checkpoints = append(checkpoints, text)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%d\t%.1f\t%s\t%s\t%s\t%s\t%t\t%s\t%s\n", group.GetLabel().FormatID(), cmp.Or(group.Name, "-"), group.AppliedUpdateCount, group.Support,
+		fmt.Fprintf(output, "%s\t%s\t%d\t%.1f\t%s\t%s\t%s\t%s\t%t\t%s\t%s", group.GetLabel().FormatID(), cmp.Or(group.Name, "-"), group.AppliedUpdateCount, group.Support,
 			formatEstimate(group.ServedLoss), formatEstimate(group.LocalLoss), formatEstimate(group.WorseThanLocalShare),
 			formatSeconds(group.IdleSeconds), group.Pinned, formatLocales(group.Locales), cmp.Or(strings.Join(checkpoints, ","), "-"))
+		fmt.Fprintf(output, "\t%d (%.1f%%)\t%s\t%s%s\n", group.ActiveClientCount, 100*group.FleetShare, formatSeconds(group.UploadIntervalSeconds),
+			formatFailures(group.FailureShares), formatMetricCells(names, getMetricMeans(group)))
 	}
 	fmt.Fprintf(output, "Version %d: %d groups, %d spare seeds\n", list.Version, len(list.Groups), list.SpareSeedCount)
 	for _, group := range list.Groups {
@@ -114,7 +121,7 @@ After a merge, a successor without a name takes that of the merged group.`,
 }
 
 func newHistoryCommand() *cobra.Command {
-	command := &cobra.Command{Use: "history GROUP", Short: "List a group's losses over time, and its last releases"}
+	command := &cobra.Command{Use: "history GROUP", Short: "List a group's losses and metrics over time, and its last releases"}
 	return defineOperatorCommand(command, func(call operatorCall) (api.GroupHistory, error) {
 		group, err := call.resolveGroup("GROUP", call.arguments[0])
 		if err != nil {
@@ -129,10 +136,12 @@ func printHistory(output io.Writer, history api.GroupHistory) {
 	for _, release := range history.Releases {
 		releaseNumbers[release.Version] = release.ReleaseCount
 	}
-	fmt.Fprintln(output, "TIME\tVERSION\tRELEASE\tUPDATES\tSUPPORT\tSERVED LOSS\tLOCAL LOSS\tWORSE SHARE")
+	names := listMetricNames(history.Samples, func(sample api.GroupSample) map[string]float64 { return sample.Metrics })
+	fmt.Fprintln(output, "TIME\tVERSION\tRELEASE\tUPDATES\tSUPPORT\tSERVED LOSS\tLOCAL LOSS\tWORSE SHARE"+formatMetricHeadings(names))
 	for _, sample := range history.Samples {
-		fmt.Fprintf(output, "%s\t%d\t%s\t%d\t%.1f\t%s\t%s\t%s\n", formatTime(sample.Time), sample.Version, formatID(releaseNumbers[sample.Version]),
-			sample.AppliedUpdateCount, sample.Support, formatEstimate(sample.ServedLoss), formatEstimate(sample.LocalLoss), formatEstimate(sample.WorseThanLocalShare))
+		fmt.Fprintf(output, "%s\t%d\t%s\t%d\t%.1f\t%s\t%s\t%s%s\n", formatTime(sample.Time), sample.Version, formatID(releaseNumbers[sample.Version]),
+			sample.AppliedUpdateCount, sample.Support, formatEstimate(sample.ServedLoss), formatEstimate(sample.LocalLoss),
+			formatEstimate(sample.WorseThanLocalShare), formatMetricCells(names, sample.Metrics))
 	}
 	if history.RestoredAs.ID != 0 {
 		fmt.Fprintf(output, "Group %s has ended, and was restored as group %s\n", history.Group, history.RestoredAs)

@@ -76,7 +76,8 @@ acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" 
 		func(call operatorCall) (api.Task, error) { return call.admin.GetTask(call.ctx) }, printTask)
 	list := defineOperatorCommand(&cobra.Command{Use: "list", Short: "List the cluster's tasks"},
 		func(call operatorCall) (api.TaskList, error) { return call.admin.ListTasks(call.ctx) }, printTaskList)
-	return newParentCommand("task", "Create, show, list, end or delete tasks", create, show, list, newTaskEndCommand(), newTaskDeleteCommand())
+	return newParentCommand("task", "Create, show, list, compare, end or delete tasks",
+		create, show, list, newTaskCompareCommand(), newTaskEndCommand(), newTaskDeleteCommand())
 }
 
 func newTaskEndCommand() *cobra.Command {

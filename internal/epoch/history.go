@@ -4,11 +4,9 @@ import (
 	"encoding/json"
 	"time"
 
-	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
-	"github.com/acfl/acfl/internal/learn/metric"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
@@ -26,7 +24,7 @@ func (e *sealedEpoch) addHistory(publish *ledgerpb.Publish, now time.Time) error
 			return err
 		}
 		statistics := seed.Summarize(catalog.ConvertToSeconds(e.view.GetSealedTaskTime()))
-		metrics, err := encodeMetrics(record, e.state.Settings.Metrics)
+		metrics, err := encodeMetrics(record, e.view.Catalog.SettingsVersion)
 		if err != nil {
 			return err
 		}
@@ -39,16 +37,14 @@ func (e *sealedEpoch) addHistory(publish *ledgerpb.Publish, now time.Time) error
 }
 
 // encodeMetrics returns GroupSample.Metrics for the group of record.
-func encodeMetrics(record *ledgerpb.Seed, definitions []api.MetricDefinition) ([]byte, error) {
-	if len(definitions) == 0 {
-		return nil, nil
-	}
+func encodeMetrics(record *ledgerpb.Seed, settingsVersion uint64) ([]byte, error) {
 	state, err := check.UnmarshalState(record.Check, record.ReleasedVersion)
-	if err != nil {
+	summaries, _ := state.GetMetrics().Summarize(settingsVersion)
+	if len(summaries) == 0 {
 		return nil, err
 	}
 	means := map[string]float64{}
-	for name, summary := range metric.SummarizeMetrics(state.Metrics, definitions) {
+	for name, summary := range summaries {
 		means[name] = summary.Mean
 	}
 	return json.Marshal(means)

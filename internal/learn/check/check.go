@@ -15,8 +15,6 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
-
-	"github.com/acfl/acfl/internal/learn/metric"
 )
 
 // Fractions are the points of a trial, as shares of the way from the served model to the frozen candidate.
@@ -143,7 +141,7 @@ func clampLoss(loss float32) float32 {
 func (s *State) EraseClient(client uint64) {
 	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
 	s.TrackedClients = slices.DeleteFunc(s.TrackedClients, func(tracked *TrackedClient) bool { return tracked.Client == client })
-	metric.EraseClient(s.Metrics, client)
+	s.Metrics.EraseClient(client)
 	isErased := func(vote *Vote) bool { return vote.Client == client }
 	if s.Trial != nil {
 		s.Trial.Votes = slices.DeleteFunc(s.Trial.Votes, isErased)

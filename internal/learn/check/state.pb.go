@@ -125,8 +125,8 @@ type State struct {
 	// Absent until a trial has ended since the group's clients last changed.
 	Progress *pacing.Progress `protobuf:"bytes,120,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The sum of the square roots of the balance weights in the group's support, over that support. 0 stands for 1.
-	WeightPerSupport float64        `protobuf:"fixed64,121,opt,name=weight_per_support,json=weightPerSupport,proto3" json:"weight_per_support,omitempty"`
-	Metrics          []*metric.Mean `protobuf:"bytes,122,rep,name=metrics,proto3" json:"metrics,omitempty"`
+	WeightPerSupport float64       `protobuf:"fixed64,121,opt,name=weight_per_support,json=weightPerSupport,proto3" json:"weight_per_support,omitempty"`
+	Metrics          *metric.State `protobuf:"bytes,123,opt,name=metrics,proto3" json:"metrics,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -357,7 +357,7 @@ func (x *State) GetWeightPerSupport() float64 {
 	return 0
 }
 
-func (x *State) GetMetrics() []*metric.Mean {
+func (x *State) GetMetrics() *metric.State {
 	if x != nil {
 		return x.Metrics
 	}
@@ -988,7 +988,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\xd5\n" +
+	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\xdc\n" +
 	"\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
@@ -1023,10 +1023,10 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x04gain\x181 \x01(\v2\x10.acfl.check.GainR\x04gain\x12B\n" +
 	"\x0ftracked_clients\x180 \x03(\v2\x19.acfl.check.TrackedClientR\x0etrackedClients\x121\n" +
 	"\bprogress\x18x \x01(\v2\x15.acfl.pacing.ProgressR\bprogress\x12,\n" +
-	"\x12weight_per_support\x18y \x01(\x01R\x10weightPerSupport\x12+\n" +
-	"\ametrics\x18z \x03(\v2\x11.acfl.metric.MeanR\ametricsB\x0e\n" +
+	"\x12weight_per_support\x18y \x01(\x01R\x10weightPerSupport\x12,\n" +
+	"\ametrics\x18{ \x01(\v2\x12.acfl.metric.StateR\ametricsB\x0e\n" +
 	"\f_reported_atB\x13\n" +
-	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100\"\xb7\x01\n" +
+	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100J\x04\bz\x10{\"\xb7\x01\n" +
 	"\rTrackedClient\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12%\n" +
 	"\x0esignature_norm\x18\x02 \x01(\x02R\rsignatureNorm\x12'\n" +
@@ -1117,7 +1117,7 @@ var file_internal_learn_check_state_proto_goTypes = []any{
 	(*Result)(nil),             // 8: acfl.check.Result
 	(*optimizer.Snapshot)(nil), // 9: acfl.optimizer.Snapshot
 	(*pacing.Progress)(nil),    // 10: acfl.pacing.Progress
-	(*metric.Mean)(nil),        // 11: acfl.metric.Mean
+	(*metric.State)(nil),       // 11: acfl.metric.State
 }
 var file_internal_learn_check_state_proto_depIdxs = []int32{
 	4,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
@@ -1128,7 +1128,7 @@ var file_internal_learn_check_state_proto_depIdxs = []int32{
 	6,  // 5: acfl.check.State.gain:type_name -> acfl.check.Gain
 	2,  // 6: acfl.check.State.tracked_clients:type_name -> acfl.check.TrackedClient
 	10, // 7: acfl.check.State.progress:type_name -> acfl.pacing.Progress
-	11, // 8: acfl.check.State.metrics:type_name -> acfl.metric.Mean
+	11, // 8: acfl.check.State.metrics:type_name -> acfl.metric.State
 	7,  // 9: acfl.check.Trial.votes:type_name -> acfl.check.Vote
 	7,  // 10: acfl.check.Gain.votes:type_name -> acfl.check.Vote
 	0,  // 11: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict

@@ -56,15 +56,18 @@ func (t *Trial) ComputeRelativeGain(result *Result) float64 {
 	return min(max(-result.LossChange, 0)/max(computeMedianLoss(t.Votes), math.SmallestNonzeroFloat32), 1)
 }
 
-// NeedsReport reports whether the open trial needs a report of client, which is deferred, in a group that samples sampledShare.
-// A group that samples few is so busy that the clients that train decide most trials in time. A small group's trial ends
-// when its voters repeat their reports.
-func (s *State) NeedsReport(client uint64, sampledShare, now float64) bool {
-	if s.Trial == nil || sampledShare < 1 && now-s.Trial.StartedAt < 2*maxLatencySeconds {
+// NeedsReport reports whether the open trial needs a report of client, which is deferred. The clients that train decide
+// most trials of a large group in time. A small group needs every vote, and its trial ends when the voters repeat their reports.
+func (s *State) NeedsReport(client uint64, now float64) bool {
+	const overdueSeconds = 2 * maxLatencySeconds
+	if s.Trial == nil {
 		return false
 	}
 	index := slices.IndexFunc(s.Trial.Votes, func(vote *Vote) bool { return vote.Client == client })
-	return index < 0 || len(s.Reporters) <= maxSmallReporterCount && (!s.Trial.Votes[index].Repeated || s.Trial.RepeatCount < maxClientCount)
+	if len(s.Reporters) > maxSmallReporterCount {
+		return index < 0 && now-s.Trial.StartedAt >= overdueSeconds
+	}
+	return index < 0 || !s.Trial.Votes[index].Repeated || s.Trial.RepeatCount < maxClientCount
 }
 
 // judgePoints passes the winner among Fractions. Without one, the candidate is worse if that is significant and no point can still pass.

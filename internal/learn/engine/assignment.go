@@ -42,8 +42,7 @@ func (r *Router) AssignApplicant(deployment Deployment, applicant check.Applican
 // and reports only if the trial of its last group needs that.
 func (r *Router) AssignReporter(deployment Deployment, applicant check.Applicant) Assignment {
 	state := r.state.Groups[deployment.Group].Check
-	share := state.ComputeSampledShare(r.traffic)
-	if !applicant.IsSampled(share) || !state.NeedsReport(applicant.Client, share, r.state.TaskTime) {
+	if !applicant.IsSampled(state.ComputeSampledShare(r.traffic)) || !state.NeedsReport(applicant.Client, r.state.TaskTime) {
 		return Assignment{}
 	}
 	return r.addRequest(Assignment{}, deployment, applicant.Client)

@@ -32,7 +32,6 @@ type Epoch struct {
 	// These are computed on first use.
 	getHierarchy    func() *grouping.Hierarchy
 	getTaskStepSize func() float64
-	getFleetShares  func() map[uint64]float64
 	trunk           atomic.Pointer[[]float32]
 	registry        atomic.Pointer[registry.Registry]
 }
@@ -45,7 +44,6 @@ func (s *State) PlanEpoch(updates []grouping.Update, reports []check.Report, tas
 		traffic:             s.measureTraffic(), reports: map[uint64][]check.Report{},
 		getHierarchy:    sync.OnceValue(func() *grouping.Hierarchy { return s.Pool.NewHierarchy(s.ClientCount) }),
 		getTaskStepSize: sync.OnceValue(s.computeTaskStepSize),
-		getFleetShares:  sync.OnceValue(s.computeFleetShares),
 	}
 	for _, report := range reports {
 		epoch.reports[report.Group] = append(epoch.reports[report.Group], report)

@@ -28,14 +28,9 @@ func (e *Epoch) recordSize(seed *grouping.Seed, state *check.State) {
 // recordMetrics ignores a report that does not decode, which must not stall its epoch.
 func (e *Epoch) recordMetrics(state *check.State, report check.Report) {
 	var decoded metric.Report
-	if json.Unmarshal(report.Metrics, &decoded) != nil {
-		return
+	if json.Unmarshal(report.Metrics, &decoded) == nil {
+		state.Metrics = state.Metrics.AddReport(report.Client, decoded, e.previous.Pool.GetConfig().MinReleaseClients)
 	}
-	population := metric.Population{
-		MinClientCount: e.previous.Pool.GetConfig().MinReleaseClients,
-		EstimatedCount: e.getFleetShares()[report.Group] * float64(e.previous.ClientCount),
-	}
-	state.Metrics = metric.AddReport(state.Metrics, report.Client, decoded, population, e.taskTime)
 }
 
 // computeFleetShares estimates each group's share of the active clients.
@@ -75,15 +70,14 @@ func (r *Router) IsMeasured(id uint64, draw float64) bool {
 	return draw < r.state.Groups[id].Check.ComputeSampledShare(r.traffic)
 }
 
-// DescribeFleets describes the clients of each live group, in a task that has those metrics.
-func (s *State) DescribeFleets(activeClientCount uint64, definitions []api.MetricDefinition) map[uint64]api.GroupFleet {
+// DescribeFleets describes the clients of each live group. The driver counts the clients, and numbers the settings.
+func (s *State) DescribeFleets(activeClientCount, settingsVersion uint64) map[uint64]api.GroupFleet {
 	fleets := map[uint64]api.GroupFleet{}
 	for id, group := range s.listPacingGroups() {
-		share, means := group.RelativeSize/float64(len(s.Groups)), s.Groups[id].Check.Metrics
-		fleets[id] = api.GroupFleet{
-			ActiveClientCount: uint64(math.Round(share * float64(activeClientCount))), FleetShare: share, UploadIntervalSeconds: group.IntervalSeconds,
-			Metrics: metric.SummarizeMetrics(means, definitions), FailureShares: metric.SummarizeFailures(means),
-		}
+		fleet := api.GroupFleet{FleetShare: group.RelativeSize / float64(len(s.Groups)), UploadIntervalSeconds: group.IntervalSeconds}
+		fleet.ActiveClientCount = uint64(math.Round(fleet.FleetShare * float64(activeClientCount)))
+		fleet.Metrics, fleet.FailureShares = s.Groups[id].Check.Metrics.Summarize(settingsVersion)
+		fleets[id] = fleet
 	}
 	return fleets
 }

@@ -3,6 +3,7 @@
 // A mean changes only by a batch of min_release_clients distinct clients, which have equal weights and values within the
 // declared range. So no reading of it, and no difference of two, is one client's value, and one client moves it by at most
 // that share of the range. Until then the values wait in rows, which no route shows and an erasure deletes.
+// A change of the settings restarts the means, so the arms of an A/B test keep nothing of the task that they copy.
 package metric
 
 //go:generate protoc --proto_path=../../.. --go_out=../../.. --go_opt=paths=source_relative internal/learn/metric/state.proto
@@ -10,7 +11,9 @@ package metric
 import (
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/acfl/acfl/api"
 )
@@ -18,27 +21,29 @@ import (
 const (
 	// maxReportCount bounds the reports that a mean remembers. A smaller group remembers one for each of its clients.
 	maxReportCount = 2000
-	// expirySeconds is the time without a report after which a mean is deleted, such as that of a removed metric.
-	expirySeconds = 14 * 24 * 3600
+	// maskBitCount estimates a count of clients up to maxReportCount within 2%.
+	maskBitCount = 2048
 	// failurePrefix and a reason name the mean of that reason's occurrences. No metric can have such a name.
 	failurePrefix = "failure:"
 )
 
 // Report is a validated api.MetricsReport. The ledger stores it as JSON.
 type Report struct {
+	// SettingsVersion is that of the round's check-in.
+	SettingsVersion uint64 `json:"settings_version"`
 	// Values holds the client's mean of each metric.
 	Values  map[string]float64 `json:"values,omitempty"`
 	Failure api.FailureReason  `json:"failure,omitempty"`
 }
 
-// Population describes the group of a report.
-type Population struct {
-	MinClientCount int
-	EstimatedCount float64
-}
-
-// AddReport returns means, which it modifies, after the report of client at task time now.
-func AddReport(means []*Mean, client uint64, report Report, population Population, now float64) []*Mean {
+// AddReport returns the state after the report of client. It modifies the receiver, which may be nil.
+func (s *State) AddReport(client uint64, report Report, minClientCount int) *State {
+	if s == nil || report.SettingsVersion > s.SettingsVersion {
+		s = &State{SettingsVersion: report.SettingsVersion, ClientMask: make([]byte, maskBitCount/8)}
+	} else if report.SettingsVersion < s.SettingsVersion {
+		return s
+	}
+	s.ClientMask[client%maskBitCount/8] |= 1 << (client % 8)
 	values := map[string]float64{}
 	for _, reason := range api.ListFailureReasons() {
 		values[failurePrefix+string(reason)] = 0
@@ -46,32 +51,32 @@ func AddReport(means []*Mean, client uint64, report Report, population Populatio
 	if maps.Copy(values, report.Values); report.Failure != "" {
 		values[failurePrefix+string(report.Failure)] = 1
 	}
-	means = slices.DeleteFunc(means, func(mean *Mean) bool { return now-mean.ReportedAt > expirySeconds })
+	maxCount := min(s.estimateClientCount(), maxReportCount)
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		mean := findMean(means, name)
-		if mean == nil {
-			mean = &Mean{Name: name}
-			means = append(means, mean)
+		index := slices.IndexFunc(s.Means, func(mean *Mean) bool { return mean.Name == name })
+		if index < 0 {
+			index, s.Means = len(s.Means), append(s.Means, &Mean{Name: name})
 		}
-		mean.ReportedAt = now
-		mean.addRow(&Row{Client: client, Value: values[name]}, population)
+		s.Means[index].addRow(&Row{Client: client, Value: values[name]}, minClientCount, maxCount)
 	}
-	return means
+	return s
 }
 
-func findMean(means []*Mean, name string) *Mean {
-	if index := slices.IndexFunc(means, func(mean *Mean) bool { return mean.Name == name }); index >= 0 {
-		return means[index]
+// estimateClientCount returns the number of distinct clients that have reported, by linear counting. It can be infinite.
+func (s *State) estimateClientCount() float64 {
+	setCount := 0
+	for _, element := range s.ClientMask {
+		setCount += bits.OnesCount8(element)
 	}
-	return nil
+	return math.Round(-maskBitCount * math.Log1p(-float64(setCount)/maskBitCount))
 }
 
-func (m *Mean) addRow(row *Row, population Population) {
+func (m *Mean) addRow(row *Row, minClientCount int, maxCount float64) {
 	m.deleteRow(row.Client)
-	if m.Rows = append(m.Rows, row); len(m.Rows) < population.MinClientCount {
+	if m.Rows = append(m.Rows, row); len(m.Rows) < minClientCount {
 		return
 	}
-	m.Count = max(min(m.Count, min(population.EstimatedCount, maxReportCount)-float64(len(m.Rows))), 0)
+	m.Count = max(min(m.Count, maxCount-float64(len(m.Rows))), 0)
 	for _, row := range m.Rows {
 		m.Count++
 		deviation := row.Value - m.Value
@@ -85,33 +90,28 @@ func (m *Mean) deleteRow(client uint64) {
 	m.Rows = slices.DeleteFunc(m.Rows, func(row *Row) bool { return row.Client == client })
 }
 
-// EraseClient deletes the rows of client.
-func EraseClient(means []*Mean, client uint64) {
-	for _, mean := range means {
+// EraseClient deletes the rows and the bit of client. The receiver may be nil.
+func (s *State) EraseClient(client uint64) {
+	for _, mean := range s.GetMeans() {
 		mean.deleteRow(client)
 	}
+	if s != nil {
+		s.ClientMask[client%maskBitCount/8] &^= 1 << (client % 8)
+	}
 }
 
-// SummarizeMetrics returns the summary of each of definitions that enough clients have reported.
-func SummarizeMetrics(means []*Mean, definitions []api.MetricDefinition) map[string]api.MetricSummary {
-	summaries := map[string]api.MetricSummary{}
-	for _, definition := range definitions {
-		if mean := findMean(means, definition.Name); mean.GetCount() > 0 {
-			summaries[mean.Name] = api.MetricSummary{
-				Mean: mean.Value, StandardError: math.Sqrt(mean.Variance / max(mean.Count-1, 1)), ClientCount: uint64(math.Round(mean.Count)),
-			}
+// Summarize returns the Metrics and the FailureShares of an api.GroupFleet, under settingsVersion. The receiver may be nil.
+func (s *State) Summarize(settingsVersion uint64) (map[string]api.MetricSummary, map[api.FailureReason]float64) {
+	summaries, failureShares := map[string]api.MetricSummary{}, map[api.FailureReason]float64{}
+	for _, mean := range s.GetMeans() {
+		switch reason, isFailure := strings.CutPrefix(mean.Name, failurePrefix); {
+		case s.SettingsVersion != settingsVersion || mean.Count == 0:
+		case !isFailure:
+			standardError := math.Sqrt(mean.Variance / max(mean.Count-1, 1))
+			summaries[mean.Name] = api.MetricSummary{Mean: mean.Value, StandardError: standardError, ClientCount: uint64(mean.Count)}
+		case mean.Value >= 0.5/maxReportCount: // A lower share has decayed below that of any single report.
+			failureShares[api.FailureReason(reason)] = mean.Value
 		}
 	}
-	return summaries
-}
-
-// SummarizeFailures returns api.GroupFleet.FailureShares. It omits a share that has decayed below any single report's.
-func SummarizeFailures(means []*Mean) map[api.FailureReason]float64 {
-	shares := map[api.FailureReason]float64{}
-	for _, reason := range api.ListFailureReasons() {
-		if share := findMean(means, failurePrefix+string(reason)).GetValue(); share >= 0.5/maxReportCount {
-			shares[reason] = share
-		}
-	}
-	return shares
+	return summaries, failureShares
 }

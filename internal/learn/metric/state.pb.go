@@ -21,7 +21,69 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Mean is the running mean of one metric in one group.
+// State holds the reports of one group's rounds under one version of the settings.
+type State struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	SettingsVersion uint64                 `protobuf:"varint,1,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	// Each client that has reported sets one bit, which many others share.
+	ClientMask    []byte  `protobuf:"bytes,2,opt,name=client_mask,json=clientMask,proto3" json:"client_mask,omitempty"`
+	Means         []*Mean `protobuf:"bytes,3,rep,name=means,proto3" json:"means,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *State) Reset() {
+	*x = State{}
+	mi := &file_internal_learn_metric_state_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *State) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*State) ProtoMessage() {}
+
+func (x *State) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_metric_state_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use State.ProtoReflect.Descriptor instead.
+func (*State) Descriptor() ([]byte, []int) {
+	return file_internal_learn_metric_state_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *State) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+func (x *State) GetClientMask() []byte {
+	if x != nil {
+		return x.ClientMask
+	}
+	return nil
+}
+
+func (x *State) GetMeans() []*Mean {
+	if x != nil {
+		return x.Means
+	}
+	return nil
+}
+
+// Mean is the running mean of one metric.
 type Mean struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -30,16 +92,14 @@ type Mean struct {
 	// The number of reports that value and variance remember.
 	Count float64 `protobuf:"fixed64,4,opt,name=count,proto3" json:"count,omitempty"`
 	// The reports that wait for more clients. Each client has at most one row.
-	Rows []*Row `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
-	// The task time of the last report, in seconds.
-	ReportedAt    float64 `protobuf:"fixed64,6,opt,name=reported_at,json=reportedAt,proto3" json:"reported_at,omitempty"`
+	Rows          []*Row `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mean) Reset() {
 	*x = Mean{}
-	mi := &file_internal_learn_metric_state_proto_msgTypes[0]
+	mi := &file_internal_learn_metric_state_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -51,7 +111,7 @@ func (x *Mean) String() string {
 func (*Mean) ProtoMessage() {}
 
 func (x *Mean) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_metric_state_proto_msgTypes[0]
+	mi := &file_internal_learn_metric_state_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -64,7 +124,7 @@ func (x *Mean) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mean.ProtoReflect.Descriptor instead.
 func (*Mean) Descriptor() ([]byte, []int) {
-	return file_internal_learn_metric_state_proto_rawDescGZIP(), []int{0}
+	return file_internal_learn_metric_state_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Mean) GetName() string {
@@ -102,13 +162,6 @@ func (x *Mean) GetRows() []*Row {
 	return nil
 }
 
-func (x *Mean) GetReportedAt() float64 {
-	if x != nil {
-		return x.ReportedAt
-	}
-	return 0
-}
-
 type Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
@@ -119,7 +172,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_learn_metric_state_proto_msgTypes[1]
+	mi := &file_internal_learn_metric_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +184,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_metric_state_proto_msgTypes[1]
+	mi := &file_internal_learn_metric_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +197,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_learn_metric_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_metric_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Row) GetClient() uint64 {
@@ -165,15 +218,18 @@ var File_internal_learn_metric_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_metric_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/learn/metric/state.proto\x12\vacfl.metric\"\xa9\x01\n" +
+	"!internal/learn/metric/state.proto\x12\vacfl.metric\"|\n" +
+	"\x05State\x12)\n" +
+	"\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
+	"\vclient_mask\x18\x02 \x01(\fR\n" +
+	"clientMask\x12'\n" +
+	"\x05means\x18\x03 \x03(\v2\x11.acfl.metric.MeanR\x05means\"\x88\x01\n" +
 	"\x04Mean\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value\x12\x1a\n" +
 	"\bvariance\x18\x03 \x01(\x01R\bvariance\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\x01R\x05count\x12$\n" +
-	"\x04rows\x18\x05 \x03(\v2\x10.acfl.metric.RowR\x04rows\x12\x1f\n" +
-	"\vreported_at\x18\x06 \x01(\x01R\n" +
-	"reportedAt\"3\n" +
+	"\x04rows\x18\x05 \x03(\v2\x10.acfl.metric.RowR\x04rows\"3\n" +
 	"\x03Row\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05valueB,Z*github.com/acfl/acfl/internal/learn/metricb\x06proto3"
@@ -190,18 +246,20 @@ func file_internal_learn_metric_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_metric_state_proto_rawDescData
 }
 
-var file_internal_learn_metric_state_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_learn_metric_state_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_learn_metric_state_proto_goTypes = []any{
-	(*Mean)(nil), // 0: acfl.metric.Mean
-	(*Row)(nil),  // 1: acfl.metric.Row
+	(*State)(nil), // 0: acfl.metric.State
+	(*Mean)(nil),  // 1: acfl.metric.Mean
+	(*Row)(nil),   // 2: acfl.metric.Row
 }
 var file_internal_learn_metric_state_proto_depIdxs = []int32{
-	1, // 0: acfl.metric.Mean.rows:type_name -> acfl.metric.Row
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: acfl.metric.State.means:type_name -> acfl.metric.Mean
+	2, // 1: acfl.metric.Mean.rows:type_name -> acfl.metric.Row
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_metric_state_proto_init() }
@@ -215,7 +273,7 @@ func file_internal_learn_metric_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_metric_state_proto_rawDesc), len(file_internal_learn_metric_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

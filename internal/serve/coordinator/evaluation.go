@@ -90,13 +90,14 @@ func (c *Coordinator) ReportMetrics(ctx context.Context, clientID string, report
 		return err
 	}
 	// The check-in's node can have had newer settings.
-	if state, err = c.getLocalState(ctx, request.Version); err != nil {
+	if state, err = c.getLocalState(ctx, request.SettingsVersion); err != nil {
 		return err
 	}
 	parsed, err := metric.ParseReport(report, state.Settings.Metrics)
 	if err != nil {
 		return err
 	}
+	parsed.SettingsVersion = request.SettingsVersion
 	encoded, err := json.Marshal(parsed)
 	if err != nil {
 		return err

@@ -64,7 +64,7 @@ func (c *Coordinator) paceClient(
 	// Neither repeated check-ins nor frequent updates give a client another draw within a day.
 	day := uint64(state.TaskTime / api.RefreshIntervalSeconds)
 	if reply.SkipsLocal = !state.Router.IsMeasured(group, c.TicketKeys.ComputeDraw(^day, taskID, request.ClientID)); !reply.SkipsLocal {
-		metrics := ticket.Metrics{Group: group, Version: state.GetVersion(), IssueTimeUnixSeconds: now}
+		metrics := ticket.Metrics{Group: group, SettingsVersion: state.View.Catalog.SettingsVersion, IssueTimeUnixSeconds: now}
 		reply.MetricsTicket, err = c.TicketKeys.SignMetrics(metrics, taskID, request.ClientID)
 	}
 	return err

@@ -38,7 +38,7 @@ func (c *Coordinator) ListGroups(ctx context.Context) (api.GroupList, error) {
 }
 
 func describeFleets(state *catalog.State) map[uint64]api.GroupFleet {
-	return state.DescribeFleets(state.View.Counters.CountActiveClients(), state.Settings.Metrics)
+	return state.DescribeFleets(state.View.Counters.CountActiveClients(), state.View.Catalog.SettingsVersion)
 }
 
 // GetGroupHistory returns the samples and releases of a group that is or was live.

@@ -31,8 +31,8 @@ var (
 		Alarms: []string{markup},
 	}
 	testGroups = api.GroupList{Groups: []api.Group{
-		{ID: 3, AppliedUpdateCount: 20, Pinned: true, GroupStatistics: api.GroupStatistics{Support: 1}},
-		{ID: 9, AppliedUpdateCount: 70, MapPosition: [2]float64{1, 1}, GroupStatistics: api.GroupStatistics{
+		{ID: 3, AppliedUpdateCount: 20, Pinned: true, GroupStatistics: api.GroupStatistics{Support: 1}, GroupFleet: api.GroupFleet{FleetShare: 0.25}},
+		{ID: 9, AppliedUpdateCount: 70, MapPosition: [2]float64{1, 1}, GroupFleet: api.GroupFleet{FleetShare: 0.75}, GroupStatistics: api.GroupStatistics{
 			Support: 3, MeanStalenessSeconds: 5400, IdleSeconds: 2,
 			ServedLoss: new(3.5), LocalLoss: new(4.25), WorseThanLocalShare: new(0.125),
 		}},

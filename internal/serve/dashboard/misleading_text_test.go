@@ -23,7 +23,7 @@ func TestPageDescribesGroupsCorrectly(t *testing.T) {
 	p := openPage(t, server.URL+dashboard.Path)
 	for name, test := range map[string]struct{ module, script, renderedText, missingText string }{
 		"a paused group is pinned": {"table.js", `
-			module.renderTable([{id: 1, support: 1, pinned: true, release: {state: "paused"}, served_loss: null, local_loss: null}], []);
+			module.renderTable([{id: 1, fleet_share: 1, pinned: true, release: {state: "paused"}, served_loss: null, local_loss: null}], []);
 			return document.querySelector("#groups .group-cell").textContent`, "paused", "pinned"},
 		"the second paused group awaits approval": {"release.js", `
 			const alarm = document.createElement("p");
@@ -43,11 +43,22 @@ func TestPageDescribesGroupsCorrectly(t *testing.T) {
 			})`, "classes", "none,bad,bad"},
 		"a group without a step size or an update": {"group.js", `
 			const history = {group: {id: 1}, samples: [], releases: []};
-			module.renderGroupPage({id: 1, history, events: []}, [{id: 1, support: 1, step_size: 0, applied_update_count: 0, mean_staleness_s: 0, release: {}}]);
+			module.renderGroupPage({id: 1, history, events: []}, [{id: 1, fleet_share: 1, step_size: 0, applied_update_count: 0, mean_staleness_s: 0, release: {}}]);
 			return document.querySelector("#group-tiles").textContent`, "Step size", "Staleness–from check-in to uploadStep size–times the mean delta"},
+		"a group's metrics and failures": {"group.js", `
+			const metrics = {top_1: {mean: 0.25, standard_error: 0.01, client_count: 40}};
+			const group = {id: 1, fleet_share: 1, release: {}, upload_interval_s: 7200, metrics, failure_shares: {training: 0.2}};
+			module.renderGroupPage({id: 1, history: {group, samples: [], releases: []}, events: []}, [group]);
+			return document.querySelector("#group-tiles").textContent`,
+			"top_1", "Paced2 hbetween a client's updatestop_10.25± 0.01, 40 clientsFailed rounds20%in training"},
+		"each metric has a column": {"table.js", `
+			const groups = [{id: 1, fleet_share: 1, release: {}, served_loss: null, local_loss: null, metrics: {top_3: {mean: 0.5}}}];
+			module.renderTable(groups, []);
+			module.renderTable(groups, []);
+			return [...document.querySelectorAll("th.metric, #groups td:last-child")].map((cell) => cell.textContent).join()`, "top_3", "top_3,0.5"},
 		"seeds at one position stay together": {"map.js", `
 			document.querySelector("#overview").hidden = document.querySelector("#group-panels").hidden = false;
-			const groups = Array.from({length: 40}, (_, index) => ({id: index + 1, support: index < 2 ? 100 : 0, map_position: index < 2 ? [1 - 2 * index, 1 - 2 * index] : [0, 0]}));
+			const groups = Array.from({length: 40}, (_, index) => ({id: index + 1, fleet_share: index < 2 ? 0.5 : 0, map_position: index < 2 ? [1 - 2 * index, 1 - 2 * index] : [0, 0]}));
 			module.renderMap(groups);
 			const { clientWidth, clientHeight } = document.querySelector("#map");
 			const distances = [...document.querySelectorAll("#map circle")].slice(2).map(({ cx, cy, r }) =>

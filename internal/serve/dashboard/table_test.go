@@ -13,7 +13,7 @@ func openLargeTable(t *testing.T) page {
 	node := &fakeNode{}
 	for id := uint64(1); id <= 200; id++ {
 		group := api.Group{ID: id, Release: api.Release{State: api.ReleaseHeld}}
-		if group.Support = float64(id); id%10 == 0 {
+		if group.FleetShare = float64(id) / 1e4; id%10 == 0 {
 			group.Release.ResetCount, group.Pinned, group.Name = 1, true, "Swiss German"
 		}
 		node.groups.Groups = append(node.groups.Groups, group)

@@ -6,7 +6,7 @@
 //	aged upload kind (1) | the fields of an upload ticket (40) | model age (8) | tag (16)
 //	evaluation  kind (1) | group (8) | trial (8) | runner-up (8) | flags (2) | task time (8) | issue time (8) | tag (16)
 //	invitation  kind (1) | issue time (8) | tag (16)
-//	metrics     kind (1) | group (8) | version (8) | issue time (8) | tag (16)
+//	metrics     kind (1) | group (8) | settings version (8) | issue time (8) | tag (16)
 //
 // The tag is a truncated HMAC-SHA-256 of the fields, the task ID and the client ID.
 package ticket
@@ -127,10 +127,10 @@ func (k Keys) VerifyInvitation(text, taskID, clientID string) (issueTimeUnixSeco
 	return issueTimeUnixSeconds, err
 }
 
-// Metrics names the group for which a client was asked to report its metrics, and the version of that check-in.
+// Metrics names the group for which a client was asked to report its metrics, and the settings of that check-in.
 type Metrics struct {
-	Group, Version       uint64
-	IssueTimeUnixSeconds int64
+	Group, SettingsVersion uint64
+	IssueTimeUnixSeconds   int64
 }
 
 // SignMetrics returns the text of metrics.

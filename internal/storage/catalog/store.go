@@ -121,6 +121,7 @@ func (s *Store) Load(ctx context.Context, view *ledger.View) (*State, error) {
 // ReadSettings returns the settings of view, which must have a task. It reads no blob.
 func ReadSettings(view *ledger.View) (Settings, error) {
 	settings, err := decodeSettings(view.Catalog.Settings)
+	settings.isPrivate = view.IsPrivate()
 	settings.Audit = slices.ContainsFunc(view.Catalog.Seeds, func(seed *ledgerpb.Seed) bool { return len(seed.WorkingModel) > 0 })
 	return settings, err
 }

@@ -43,7 +43,7 @@ function describeState({ id, history, events }, group) {
 
 function createTiles({ group, share }) {
   return [
-    createTile("Size", formatPercent(share), "of active clients"),
+    createTile("Size", formatPercent(share), `about ${formatNumber(group.active_client_count)} active clients`),
     createTile("Updates", formatNumber(group.applied_update_count), `idle for ${formatDuration(group.idle_s)}`),
     createTile("Served loss", formatLoss(group.served_loss), `local training ${formatLoss(group.local_loss)}`),
     createTile("Worse off", formatPercent(group.worse_than_local_share), "than with local training"),
@@ -51,6 +51,11 @@ function createTiles({ group, share }) {
     createTile("Step size", formatStatistic(group.step_size || null), "times the mean delta"),
     createTile("Clipped", formatPercent(group.clipped_share), `${formatPercent(group.excluded_share)} excluded`),
     createTile("Buffered", formatNumber(group.unreleased_update_count), "updates that no candidate has yet"),
+    ...group.upload_interval_s ? [createTile("Paced", formatDuration(group.upload_interval_s), "between a client's updates")] : [],
+    ...Object.entries(group.metrics ?? {}).map(([name, { mean, standard_error: error, client_count: count }]) =>
+      createTile(name, formatStatistic(mean), `± ${formatStatistic(error)}, ${formatNumber(count)} clients`)),
+    ...Object.entries(group.failure_shares ?? {}).map(([reason, share]) =>
+      createTile("Failed rounds", formatPercent(share), `in ${reason}`)),
   ];
 }
 

@@ -1,14 +1,14 @@
 // The table of groups, with its filter and its sort order.
 
 import { createGroupLink, createHtml, createNumberCell, createScale, createSvg, getElement, getGroupColor, setChildren } from "./elements.js";
-import { formatDuration, formatGroupId, formatGroupLabel, formatLoss, formatNumber, formatPercent, formatStaleness } from "./format.js";
+import { formatDuration, formatGroupId, formatGroupLabel, formatLoss, formatNumber, formatPercent, formatStaleness, formatStatistic } from "./format.js";
 import { isWorseThanLocal, needsAttention } from "./release.js";
 
 const BAR_WIDTH = 44;
 const LOSS_WIDTH = 64;
 
 // key is a field of a group.
-let order = { key: "support", isAscending: false };
+let order = { key: "fleet_share", isAscending: false };
 // The index of each group's row in the last rendering.
 let rowIndexes = new Map();
 
@@ -16,12 +16,10 @@ export function selectSortKey(key) {
   order = { key, isAscending: key === order.key ? !order.isAscending : key === "id" };
 }
 
-// Returns each group with its share of all support, and its size relative to the largest group.
+// Returns each group with its share of the fleet, and its size relative to the largest group.
 export function computeSizes(groups) {
-  const supports = groups.map((group) => group.support);
-  const totalSupport = supports.reduce((sum, support) => sum + support, 0) || 1;
-  const maxSupport = Math.max(...supports) || 1;
-  return groups.map((group) => ({ group, share: group.support / totalSupport, relativeSize: group.support / maxSupport }));
+  const maxShare = Math.max(...groups.map((group) => group.fleet_share)) || 1;
+  return groups.map((group) => ({ group, share: group.fleet_share, relativeSize: group.fleet_share / maxShare }));
 }
 
 // Events name a group as "group 12", so that selects the ID.
@@ -46,8 +44,11 @@ export function renderTable(groups, endedMatches) {
       getHeldIndex(a) - getHeldIndex(b) || (a[key] === null) - (b[key] === null) || (a[key] - b[key]) * (isAscending ? 1 : -1));
   rowIndexes = new Map(entries.map(({ group }, index) => [group.id, index]));
   const toLossX = createScale(groups.flatMap((group) => [group.served_loss, group.local_loss]).filter(Number.isFinite), 4, LOSS_WIDTH - 4);
+  const metricNames = [...new Set(groups.flatMap((group) => Object.keys(group.metrics ?? {})))].sort();
+  document.querySelectorAll("th.metric").forEach((heading) => heading.remove());
+  getElement("groups").parentElement.tHead.rows[0].append(...metricNames.map((name) => createHtml("th", { class: "metric number optional" }, name)));
   const rows = [
-    ...entries.map((entry) => ({ label: entry.group, row: createRow(entry, toLossX) })),
+    ...entries.map((entry) => ({ label: entry.group, row: createRow(entry, toLossX, metricNames) })),
     ...(state === "" ? endedMatches : []).filter(isMatch).map((label) => ({ label, row: createEndedRow(label) })),
   ];
   setChildren("groups", rows.sort((a, b) => isExactMatch(b.label) - isExactMatch(a.label)).map(({ row }) => row));
@@ -65,7 +66,7 @@ function createEndedRow(label) {
   return createHtml("tr", {}, createGroupCell(label), createHtml("td", { class: "muted", colspan: 8 }, "merged or retired"));
 }
 
-function createRow({ group, share, relativeSize }, toLossX) {
+function createRow({ group, share, relativeSize }, toLossX, metricNames) {
   const bar = createSvg("svg", { class: "optional", width: BAR_WIDTH, height: 10 },
     createSvg("rect", { width: Math.max(2, BAR_WIDTH * relativeSize), height: 10, rx: 2, fill: getGroupColor(group.id) }));
   return createHtml("tr", {},
@@ -77,7 +78,8 @@ function createRow({ group, share, relativeSize }, toLossX) {
     createNumberCell(formatLoss(group.local_loss)),
     createNumberCell(formatPercent(group.worse_than_local_share), isWorseThanLocal(group) ? "bad" : ""),
     createNumberCell(formatStaleness(group), "optional"),
-    createNumberCell(formatDuration(group.idle_s), "optional"));
+    createNumberCell(formatDuration(group.idle_s), "optional"),
+    ...metricNames.map((name) => createNumberCell(formatStatistic(group.metrics?.[name]?.mean), "optional")));
 }
 
 function createLossComparison({ served_loss: servedLoss, local_loss: localLoss }, toX) {
