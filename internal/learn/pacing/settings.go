@@ -3,8 +3,10 @@ package pacing
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 
 	"github.com/acfl/acfl/api"
 )
@@ -36,6 +38,8 @@ func (s Settings) Validate(retireAfterSeconds float64) error {
 	case rate != 0 && rate < 3600/maxInterval:
 		return fmt.Errorf("pacing.max_group_updates_per_hour is %v; expected 0 for no limit, or at least %.3g, four in grouping.retire_after_s",
 			rate, 3600/maxInterval)
+	case slices.ContainsFunc(s.Eligibility, func(comparison Comparison) bool { return comparison.name == "" }):
+		return errors.New(`eligibility has null; expected "NAME OPERATOR VALUE"`)
 	case share < 0 || s.TrafficOffset < 0 || share+s.TrafficOffset > 1+roundingError:
 		return fmt.Errorf("traffic_share is %v and traffic_offset is %v; expected values from 0 whose sum is at most 1", share, s.TrafficOffset)
 	}

@@ -1,0 +1,167 @@
+package pacing
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+)
+
+const caseCount = 20_000
+
+var unlimited = Capacity{UpdatesPerSecond: math.Inf(1), Reason: api.DeferralCapacity}
+
+func selectValue[Value any](random *rand.Rand, values ...Value) Value {
+	return values[random.IntN(len(values))]
+}
+
+func drawClient(random *rand.Rand) Client {
+	client := Client{
+		Stage: Stage(random.IntN(4)), IsEligible: random.IntN(8) > 0, IsNew: random.IntN(4) == 0,
+		SecondsSinceUpdate: math.Exp(12 * random.Float64()), Balance: min(2*random.Float64(), 1), Draw: random.Float64(),
+	}
+	if client.IsNew {
+		client.Balance = 1
+	}
+	return client
+}
+
+func drawTask(random *rand.Rand) Task {
+	return Task{
+		Pacing: api.Pacing{MinUploadIntervalSeconds: selectValue(random, 0.0, 60), MaxGroupUpdatesPerHour: selectValue(random, 0.0, 1, 1e4)},
+		Group: Group{
+			ID: random.Uint64N(4), IntervalSeconds: selectValue(random, 0.0, 3600, api.RefreshIntervalSeconds),
+			RelativeSize: 4 * random.Float64(), IsIdle: random.IntN(8) == 0,
+		},
+		Capacity: Capacity{
+			UpdatesPerSecond: selectValue(random, 0, 0.01, 100, math.Inf(1)), Pressure: selectValue(random, 0, 0, 0.2, 3), Reason: api.DeferralCapacity,
+		},
+		NodeCount: random.IntN(13),
+	}
+}
+
+func TestEveryDeferralHasAPositiveBoundedDelay(t *testing.T) {
+	random, pacer, countByReason := rand.New(rand.NewPCG(1, 1)), &Pacer{}, map[api.DeferralReason]int{}
+	for index := range caseCount {
+		task, client := drawTask(random), drawClient(random)
+		deferral := pacer.DecideCheckIn(task, client, float64(index)/100)
+		countByReason[deferral.Reason]++
+		if isBounded := deferral.Seconds > 0 && deferral.Seconds <= (1+intervalSpread)*api.RefreshIntervalSeconds; isBounded != (deferral.Reason != "") {
+			t.Fatalf("%+v in %+v got %+v", client, task, deferral)
+		}
+	}
+	if len(countByReason) != 5 {
+		t.Errorf("the cases have the results %v, expected an invitation and four reasons", countByReason)
+	}
+}
+
+func TestConvergenceDefersNoClientWithAFullBalanceOrASignature(t *testing.T) {
+	random, pacer, deferredCount := rand.New(rand.NewPCG(1, 2)), &Pacer{}, 0
+	for index := range caseCount {
+		task, client := drawTask(random), drawClient(random)
+		task.Pacing, task.Capacity, client.IsEligible = api.Pacing{}, unlimited, true
+		if deferral := pacer.DecideCheckIn(task, client, float64(index)); deferral.Reason != "" {
+			if deferredCount++; client.Balance == 1 || client.Stage >= StageUninvited || client.SecondsSinceUpdate >= task.Group.IntervalSeconds {
+				t.Fatalf("%+v in %+v got %+v", client, task, deferral)
+			}
+			if client.SecondsSinceUpdate += deferral.Seconds + 1e-6; pacer.DecideCheckIn(task, client, float64(index)).Reason != "" {
+				t.Fatalf("%+v in %+v is deferred again after its delay", client, task)
+			}
+		}
+	}
+	if deferredCount == 0 {
+		t.Error("no case is deferred")
+	}
+}
+
+// A client reveals its signature only if it then uploads.
+func TestInvitedClientIsNotDeferredWhateverOtherClientsDo(t *testing.T) {
+	random, pacer := rand.New(rand.NewPCG(1, 3)), &Pacer{}
+	for index := range caseCount {
+		task, client := drawTask(random), drawClient(random)
+		if client.Stage = StageAsk; pacer.DecideCheckIn(task, client, float64(index)).Reason != "" {
+			continue
+		}
+		later := drawTask(random)
+		later.MinUploadIntervalSeconds, client.Stage = task.MinUploadIntervalSeconds, StageInvited
+		if deferral := pacer.DecideCheckIn(later, client, float64(index)); deferral.Reason != "" {
+			t.Fatalf("%+v in %+v got %+v", client, later, deferral)
+		}
+	}
+}
+
+func TestPrivateDecisionDependsOnlyOnTheSettingsAndTheClient(t *testing.T) {
+	random, busy := rand.New(rand.NewPCG(1, 4)), &Pacer{}
+	for index := range caseCount {
+		task, client := drawTask(random), drawClient(random)
+		busy.DecideCheckIn(task, drawClient(random), float64(index))
+		task.IsPrivate, client.WindowSeconds = true, selectValue(random, 0.0, 100)
+		alone := Task{Pacing: task.Pacing, IsPrivate: true, Capacity: unlimited}
+		actual, expected := busy.DecideCheckIn(task, client, float64(index)), new(Pacer).DecideCheckIn(alone, client, 0)
+		if actual != expected {
+			t.Fatalf("%+v in %+v got %+v, and %+v without other clients", client, task, actual, expected)
+		}
+	}
+}
+
+// floodPacer sends askCount asks a second for an hour, each from one of clients, and returns the invitations of each.
+func floodPacer(askCount int, tasks []Task, clients []Client) (invitedCounts []int) {
+	random, pacer, invitedCounts := rand.New(rand.NewPCG(1, 5)), &Pacer{}, make([]int, len(clients))
+	for step := range 3600 * askCount {
+		index := random.IntN(len(clients))
+		if pacer.DecideCheckIn(tasks[index%len(tasks)], clients[index], float64(step)/float64(askCount)).Reason == "" {
+			invitedCounts[index]++
+		}
+	}
+	return invitedCounts
+}
+
+func TestCapacityGoesToNewClientsRareReportersAndSmallGroupsFirst(t *testing.T) {
+	large := Task{Group: Group{RelativeSize: 3}, Capacity: Capacity{UpdatesPerSecond: 32, Reason: api.DeferralCapacity}}
+	small, frequent := large, Client{IsEligible: true, Balance: 0.01}
+	small.Group.RelativeSize = 0.1
+	clients := []Client{{IsEligible: true, IsNew: true, Balance: 1}, {IsEligible: true, Balance: 0.8}, frequent, frequent}
+	counts := floodPacer(40, []Task{large, large, small, large}, clients)
+	if slices.Min(counts[:3]) < 35_000 || counts[3] < 6000 || counts[0]+counts[1]+counts[2]+counts[3] > 32*(3600+capacityBurstSeconds) {
+		t.Errorf("the invitations are %v, expected about 36,000 for each of the first three kinds, and the other 7,200 for the last", counts)
+	}
+}
+
+func TestFloodOfNewClientsDoesNotStarveAnIdleGroup(t *testing.T) {
+	busy := Task{Capacity: Capacity{UpdatesPerSecond: 10, Reason: api.DeferralCapacity}}
+	idle, pacer := busy, &Pacer{}
+	idle.Group = Group{RelativeSize: 5, IsIdle: true}
+	for step := 1; step <= caseCount; step++ {
+		now := float64(step) / 1000
+		pacer.DecideCheckIn(busy, Client{IsEligible: true, IsNew: true, Balance: 1}, now)
+		if step%1000 == 0 && pacer.DecideCheckIn(idle, Client{IsEligible: true, Balance: 0.01}, now).Reason != "" {
+			t.Fatalf("the idle group's client is deferred at %v s", now)
+		}
+	}
+}
+
+func TestGroupLimitHoldsForEachGroupAndRefreshesUseNoneOfIt(t *testing.T) {
+	first := Task{Pacing: api.Pacing{MaxGroupUpdatesPerHour: 360}, Capacity: unlimited, NodeCount: 3}
+	second, asking := first, Client{IsEligible: true, Balance: 0.25}
+	second.Group.ID = 1
+	counts := floodPacer(10, []Task{first, second}, []Client{asking, asking, {Stage: StageRefresh, IsEligible: true, Balance: 1}})
+	if slices.Min(counts[:2]) < 120 || slices.Max(counts[:2]) > 140 {
+		t.Errorf("the groups got %v invitations from one of 3 nodes, expected 120 and a burst of at most 20", counts[:2])
+	}
+}
+
+func TestDeferredBurstReturnsWithinTheCapacity(t *testing.T) {
+	const rate, burstCount, minuteCount = 50, 100_000, 2 * maxBacklogSeconds / 60
+	random, pacer, task := rand.New(rand.NewPCG(1, 6)), &Pacer{}, Task{Capacity: Capacity{UpdatesPerSecond: rate, Reason: api.DeferralCapacity}}
+	returnCounts := make([]int, minuteCount)
+	for range burstCount {
+		if deferral := pacer.DecideCheckIn(task, Client{IsEligible: true, Balance: 1, Draw: random.Float64()}, 0); deferral.Reason != "" {
+			returnCounts[int(deferral.Seconds/60)]++
+		}
+	}
+	if peakCount := slices.Max(returnCounts); peakCount > 60*rate || peakCount < 30*rate {
+		t.Errorf("%d clients return in one minute, expected from %d to %d", peakCount, 30*rate, 60*rate)
+	}
+}
