@@ -32,7 +32,7 @@ func (l *limiter) scheduleReturn(draw float64, isCounted bool) (seconds float64)
 	if isCounted {
 		l.deferredCount = min(l.deferredCount+1, l.rate*maxBacklogSeconds)
 	}
-	return max(l.deferredCount/l.rate, minBacklogSeconds) * (1 + draw)
+	return min(max(l.deferredCount/l.rate, minBacklogSeconds), maxBacklogSeconds) * (1 + draw)
 }
 
 func (l *limiter) isUnused(now float64) bool {

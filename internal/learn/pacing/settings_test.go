@@ -3,6 +3,7 @@ package pacing
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/url"
 	"testing"
 
@@ -70,7 +71,7 @@ func TestAdjacentTrafficRangesPartitionTheClients(t *testing.T) {
 	}
 	for arm, settings := range arms {
 		require.NoError(t, settings.Validate(retireAfterSeconds))
-		if ratio := counts[arm] / caseCount / settings.GetTrafficShare(); ratio < 0.95 || ratio > 1.05 {
+		if expected := caseCount * settings.GetTrafficShare(); math.Abs(counts[arm]-expected) > 4*math.Sqrt(expected) {
 			t.Errorf("arm %d has %v of %d clients, expected the share %v", arm, counts[arm], caseCount, settings.GetTrafficShare())
 		}
 	}

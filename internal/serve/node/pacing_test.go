@@ -20,13 +20,13 @@ func TestEveryNodeDefersUntilTheIntervalEndsWithoutWriting(t *testing.T) {
 		require.Value(c.getCoordinator(1).Flush(c.ctx, api.FlushRequest{AdvanceSeconds: 10_000}))
 		group := c.contributeUpdate(1, 1, 0).Group
 		for _, expected := range []api.DeferralReason{api.DeferralInterval, api.DeferralInterval, ""} {
-			appliedIndex := c.nodes[1].GetStatus().AppliedIndex
+			appliedIndex := c.getCoordinator(1).GetStatus().AppliedIndex
 			for id := range c.nodes {
 				if reply := c.sendAsk(id, 0); reply.Deferral != expected || reply.Group != group || reply.Ticket != "" {
 					c.Errorf("node %d returned group %d with the deferral %q, expected %d with %q", id, reply.Group, reply.Deferral, group, expected)
 				}
 			}
-			if actual := c.nodes[1].GetStatus().AppliedIndex; actual != appliedIndex {
+			if actual := c.getCoordinator(1).GetStatus().AppliedIndex; actual != appliedIndex {
 				c.Errorf("the check-ins advanced the log from %d to %d", appliedIndex, actual)
 			}
 			require.Value(c.getCoordinator(1).Flush(c.ctx, api.FlushRequest{AdvanceSeconds: 2000}))
