@@ -160,6 +160,28 @@ func addRowSquares(sums, x []float32) {
 	addRowSquaresAVX2(&sums[0], &x[0], rowLength, len(sums))
 }
 
+func encodeOffsets(blocks []byte, values, reference []float32, counter uint32) {
+	if !hasAVX2 {
+		encodeOffsetsPortable(blocks, values, reference, counter)
+		return
+	}
+	encodeOffsetsAVX2(&blocks[0], &values[0], &reference[0], len(values)/roundedBlockLength, counter)
+}
+
+func decodeOffsets(values []float32, blocks []byte, reference []float32) {
+	if !hasAVX2 {
+		decodeOffsetsPortable(values, blocks, reference)
+		return
+	}
+	decodeOffsetsAVX2(&values[0], &blocks[0], &reference[0], len(values)/roundedBlockLength)
+}
+
+//go:noescape
+func encodeOffsetsAVX2(blocks *byte, values, reference *float32, blockCount int, counter uint32)
+
+//go:noescape
+func decodeOffsetsAVX2(values *float32, blocks *byte, reference *float32, blockCount int)
+
 //go:noescape
 func prefetchBytes(data []byte)
 

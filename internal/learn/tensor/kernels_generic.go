@@ -38,4 +38,12 @@ func lookUpDigits(destination []float32, data []byte, table *[256][paddedDigitCo
 
 func addRowSquares(sums, x []float32) { addRowSquaresPortable(sums, x) }
 
+func encodeOffsets(blocks []byte, values, reference []float32, counter uint32) {
+	encodeOffsetsPortable(blocks, values, reference, counter)
+}
+
+func decodeOffsets(values []float32, blocks []byte, reference []float32) {
+	decodeOffsetsPortable(values, blocks, reference)
+}
+
 func prefetchBytes([]byte) {}
