@@ -219,6 +219,7 @@ func (e *Editor) foldGroup(ctx context.Context, previous *grouping.Pool, change 
 		if err != nil {
 			return err
 		}
+		model = e.state.newModel(ShareValues(model), e.state.Version)
 		e.editSeed(change.Successor, func(state *grouping.SeedState) {
 			successor.replaceCandidate(state.Optimizer, model, e.state.Version, e.state.TaskTime)
 			state.Optimizer.Displaced = true

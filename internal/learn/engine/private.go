@@ -144,7 +144,7 @@ func (e *Epoch) releaseWindow(reader *vectorReader, seed *grouping.Seed, group *
 	step.DeltaSum, step.Mass, step.StaleMass, step.MeanMass = aggregate.DeltaSum, aggregate.Mass, aggregate.StaleMass, state.MeanMass
 	// An unchanged model is no new candidate, so it evicts no checkpoint.
 	if step.UpdateModel() {
-		group.Vectors[CandidateModel], group.Vectors[velocityVector] = Values(step.Model), Values(step.Velocity)
+		group.Vectors[CandidateModel], group.Vectors[velocityVector] = e.newModel(step.Model), Values(step.Velocity)
 		group.Check.CandidateVersion = e.version
 		if delete(group.Vectors, servedVelocity); group.Check.Paused && velocity != nil {
 			group.Vectors[servedVelocity] = velocity

@@ -110,7 +110,7 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 	} else if !isReleased {
 		return nil
 	}
-	return group.serveStatistics(ctx, layout, model, e.version)
+	return e.serveStatistics(ctx, group, model)
 }
 
 // areStatisticsSupported reports whether the statistics of model are, up to rounding, no further than the candidate's from the values of the group's round.
@@ -159,14 +159,14 @@ func (l Layout) ResetNegativeVariances(model []float32) (isChanged bool) {
 }
 
 // serveStatistics copies the statistics of model into the candidate.
-func (g *Group) serveStatistics(ctx context.Context, layout Layout, model []float32, version uint64) error {
+func (e *Epoch) serveStatistics(ctx context.Context, g *Group, model []float32) error {
 	served, err := g.Vectors[CandidateModel].ReadValues(ctx)
 	if err != nil {
 		return err
 	}
-	for _, statistic := range layout.Statistics {
+	for _, statistic := range e.previous.Layout.Statistics {
 		copy(served[statistic.Begin:statistic.End], model[statistic.Begin:])
 	}
-	g.Vectors[CandidateModel], g.Check.CandidateVersion = Values(served), version
+	g.Vectors[CandidateModel], g.Check.CandidateVersion = e.newModel(served), e.version
 	return nil
 }

@@ -179,7 +179,7 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 			if err != nil {
 				return err
 			}
-			model = Values(values)
+			model = e.newModel(values)
 		}
 		if err := e.newPublisher(seed).passModel(ctx, group, model); err != nil {
 			return err

@@ -15,7 +15,7 @@ import (
 // Vector refers to immutable values.
 type Vector = registry.Vector
 
-// Values is a Vector in memory. Every vector that the engine adds to a Group has this type.
+// Values is a Vector in memory. Every vector that the engine adds to a Group has this type, or is Rounded.
 type Values = registry.Values
 
 // The names of a group's vectors. They are stored, so they must never change.
@@ -30,6 +30,8 @@ const (
 	frozenModel, passedModel = "frozen", "passed"
 	// These are the fields of optimizer.Release.
 	secondMoments, trailingModel, priorModel = "moments", "trailing", "prior"
+	// trunkModel is the stored part of optimizer.Trunk.
+	trunkModel = "trunk"
 )
 
 // IsDownloadable reports whether a check-in can name or read the vector with that name, so that every node needs it.
@@ -59,6 +61,7 @@ var vectorPolicies = map[string]vectorPolicy{
 	secondMoments:         {isInherited: true, foldVectors: mixVectors},
 	velocityVector:        {foldVectors: mixVectors},
 	formerParentModel:     {foldVectors: keepSuccessorVector},
+	trunkModel:            {foldVectors: keepSuccessorVector},
 	statisticsSum:         {foldVectors: keepSuccessorVector},
 	rowEnergies:           {isInherited: true, foldVectors: mixVectors},
 }
@@ -151,7 +154,12 @@ func (r *vectorReader) readVector(candidates ...Vector) (values []float32) {
 
 // addVector adds coefficient times vector to sum. An absent vector is zero.
 func (r *vectorReader) addVector(coefficient float64, vector Vector, sum []float32) {
-	if values := r.readVector(vector); values != nil {
-		tensor.Axpy(float32(coefficient), values, sum)
+	addRun := func(offset int, values []float32) {
+		tensor.Axpy(float32(coefficient), values, sum[offset:][:len(values)])
+	}
+	if stream, isStream := vector.(Stream); isStream && r.err == nil {
+		r.err = stream.StreamValues(r.ctx, addRun)
+	} else if values := r.readVector(vector); values != nil {
+		addRun(0, values)
 	}
 }

@@ -79,8 +79,8 @@ func (h *Hierarchy) estimateClientCount(group *Seed) float64 {
 type Prior struct {
 	// Relatives have positive coefficients that sum to at most 1.
 	Relatives []Term
-	// TrunkShare is the remainder, and OwnShare the part of it that is the group's own model.
-	TrunkShare, OwnShare float64
+	// TrunkShare is the remainder.
+	TrunkShare float64
 	// Precision is the weight of the prediction relative to that of all the group's clients.
 	Precision float64
 }
@@ -113,9 +113,5 @@ func (h *Hierarchy) FitPrior(seed *Seed, releasedMass float64) Prior {
 	closeness := math.Sqrt(seed.state.SquaredRadius.GetValue() / clampStatistic(tensor.Dot(residual, residual), minDivisor))
 	// A new group's support understates its clients.
 	clientCount := max(h.estimateClientCount(seed), releasedMass) + 1
-	prior := Prior{Relatives: relatives, TrunkShare: remainingCoefficient, Precision: min(priorClients*closeness, maxPriorClients) / clientCount}
-	if index := slices.IndexFunc(h.Trunk, func(term Term) bool { return term.Group == seed.ID }); index >= 0 {
-		prior.OwnShare = remainingCoefficient * h.Trunk[index].Coefficient
-	}
-	return prior
+	return Prior{Relatives: relatives, TrunkShare: remainingCoefficient, Precision: min(priorClients*closeness, maxPriorClients) / clientCount}
 }

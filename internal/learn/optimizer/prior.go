@@ -201,3 +201,11 @@ func PoolStepSizes(states []*State) float64 {
 	slices.Sort(stepSizes)
 	return min(max(math.Exp(logarithmSum/evidence), stepSizes[1]), stepSizes[len(stepSizes)-2])
 }
+
+// SumStoredCoefficients returns the share of the trunk that its stored model holds.
+func (t *Trunk) SumStoredCoefficients() (sum float64) {
+	for _, coefficient := range t.Coefficients[1:] {
+		sum += coefficient
+	}
+	return sum
+}

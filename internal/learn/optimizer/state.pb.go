@@ -45,7 +45,9 @@ type State struct {
 	// Set if a fold or a prediction has moved the candidate since the last release. The staleness of the buffered updates does not count that.
 	Displaced bool `protobuf:"varint,17,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// The former served models that the group keeps, oldest first.
-	Snapshots     []*Snapshot `protobuf:"bytes,11,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Snapshots []*Snapshot `protobuf:"bytes,11,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// Set in the one group that stores the trunk.
+	Trunk         *Trunk `protobuf:"bytes,19,opt,name=trunk,proto3" json:"trunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +166,75 @@ func (x *State) GetSnapshots() []*Snapshot {
 	return nil
 }
 
+func (x *State) GetTrunk() *Trunk {
+	if x != nil {
+		return x.Trunk
+	}
+	return nil
+}
+
+// Trunk describes a mean of the candidates that some groups had at version. The stored model omits the first group.
+type Trunk struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Groups  []uint64               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// These sum to 1.
+	Coefficients  []float64 `protobuf:"fixed64,3,rep,packed,name=coefficients,proto3" json:"coefficients,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trunk) Reset() {
+	*x = Trunk{}
+	mi := &file_internal_learn_optimizer_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trunk) ProtoMessage() {}
+
+func (x *Trunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_optimizer_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trunk.ProtoReflect.Descriptor instead.
+func (*Trunk) Descriptor() ([]byte, []int) {
+	return file_internal_learn_optimizer_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Trunk) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Trunk) GetGroups() []uint64 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Trunk) GetCoefficients() []float64 {
+	if x != nil {
+		return x.Coefficients
+	}
+	return nil
+}
+
 // Snapshot describes a model that was served from first_version to last_version.
 type Snapshot struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -177,7 +248,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[1]
+	mi := &file_internal_learn_optimizer_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +260,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_optimizer_state_proto_msgTypes[1]
+	mi := &file_internal_learn_optimizer_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +273,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_learn_optimizer_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_optimizer_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Snapshot) GetFirstVersion() uint64 {
@@ -230,7 +301,7 @@ var File_internal_learn_optimizer_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\xd6\x03\n" +
+	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\x83\x04\n" +
 	"\x05State\x12#\n" +
 	"\rreleased_mass\x18\x01 \x01(\x01R\freleasedMass\x12*\n" +
 	"\x11last_release_mass\x18\x02 \x01(\x01R\x0flastReleaseMass\x12%\n" +
@@ -246,7 +317,12 @@ const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	" \x01(\x01R\n" +
 	"momentMass\x12\x1c\n" +
 	"\tdisplaced\x18\x11 \x01(\bR\tdisplaced\x126\n" +
-	"\tsnapshots\x18\v \x03(\v2\x18.acfl.optimizer.SnapshotR\tsnapshotsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\f\x10\rJ\x04\b\b\x10\tJ\x04\b\x0e\x10\x0f\"s\n" +
+	"\tsnapshots\x18\v \x03(\v2\x18.acfl.optimizer.SnapshotR\tsnapshots\x12+\n" +
+	"\x05trunk\x18\x13 \x01(\v2\x15.acfl.optimizer.TrunkR\x05trunkJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\f\x10\rJ\x04\b\b\x10\tJ\x04\b\x0e\x10\x0f\"]\n" +
+	"\x05Trunk\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\x04R\x06groups\x12\"\n" +
+	"\fcoefficients\x18\x03 \x03(\x01R\fcoefficients\"s\n" +
 	"\bSnapshot\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\x1f\n" +
@@ -265,18 +341,20 @@ func file_internal_learn_optimizer_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_optimizer_state_proto_rawDescData
 }
 
-var file_internal_learn_optimizer_state_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_learn_optimizer_state_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_learn_optimizer_state_proto_goTypes = []any{
 	(*State)(nil),    // 0: acfl.optimizer.State
-	(*Snapshot)(nil), // 1: acfl.optimizer.Snapshot
+	(*Trunk)(nil),    // 1: acfl.optimizer.Trunk
+	(*Snapshot)(nil), // 2: acfl.optimizer.Snapshot
 }
 var file_internal_learn_optimizer_state_proto_depIdxs = []int32{
-	1, // 0: acfl.optimizer.State.snapshots:type_name -> acfl.optimizer.Snapshot
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: acfl.optimizer.State.snapshots:type_name -> acfl.optimizer.Snapshot
+	1, // 1: acfl.optimizer.State.trunk:type_name -> acfl.optimizer.Trunk
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_optimizer_state_proto_init() }
@@ -290,7 +368,7 @@ func file_internal_learn_optimizer_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_optimizer_state_proto_rawDesc), len(file_internal_learn_optimizer_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

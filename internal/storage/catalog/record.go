@@ -27,13 +27,6 @@ type blobVector struct {
 	part vectorRange
 }
 
-func (v blobVector) ReadValues(ctx context.Context) ([]float32, error) {
-	if v.part.length > 0 {
-		return v.store.readRange(ctx, v.digest, v.part)
-	}
-	return v.store.ReadVector(ctx, v.digest)
-}
-
 // getIdentity returns the digest by which clients name the model.
 func (v blobVector) getIdentity() []byte {
 	if v.originalDigest != nil {
@@ -158,6 +151,9 @@ type recordEncoder struct {
 func (e *recordEncoder) addVector(name string, vector engine.Vector) []byte {
 	if stored, isStored := vector.(blobVector); isStored {
 		return stored.digest
+	}
+	if rounded, isRounded := vector.(*engine.Rounded); isRounded {
+		return e.batch.addBlob(rounded.Data)
 	}
 	digest, err := e.batch.AddVector(vector.(engine.Values))
 	if err != nil && e.err == nil {

@@ -96,7 +96,7 @@ func (b *Backend) GetServedModel(groupIndex int) []float32 {
 
 // getServedValues returns a slice that clients and other groups share.
 func (b *Backend) getServedValues(group uint64) []float32 {
-	return b.state.Groups[group].Head.Model.(engine.Values)
+	return engine.ShareValues(b.state.Groups[group].Head.Model)
 }
 
 func (b *Backend) computeOutcome(checkIn simulate.CheckIn) grouping.Outcome {
@@ -133,14 +133,14 @@ func (b *Backend) assignModels(checkIn simulate.CheckIn) (engine.Deployment, eng
 func (b *Backend) CheckIn(ctx context.Context, checkIn simulate.CheckIn) (simulate.Assignment, error) {
 	deployment, assignment := b.assignModels(checkIn)
 	reply := simulate.Assignment{
-		Group: deployment.Group, Parameters: deployment.Offer.Model.(engine.Values), Entry: deployment.Offer.ID.String(),
+		Group: deployment.Group, Parameters: engine.ShareValues(deployment.Offer.Model), Entry: deployment.Offer.ID.String(),
 		IsIncumbentWithdrawn: deployment.IsIncumbentWithdrawn, Received: deployment.Received, Ticket: assignment.Base,
 	}
 	if checkIn.Decides && !deployment.OffersHead() {
-		reply.Head, reply.HeadEntry = deployment.Head.Model.(engine.Values), deployment.Head.ID.String()
+		reply.Head, reply.HeadEntry = engine.ShareValues(deployment.Head.Model), deployment.Head.ID.String()
 	}
 	if assignment.TrainingModel != nil {
-		reply.TrainingParameters = assignment.TrainingModel.(engine.Values)
+		reply.TrainingParameters = engine.ShareValues(assignment.TrainingModel)
 	}
 	return reply, b.evaluateModels(ctx, checkIn, reply.Parameters, assignment)
 }

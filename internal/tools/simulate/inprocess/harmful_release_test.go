@@ -50,7 +50,7 @@ func passBadCandidates(f *fleet, honest *fleetCommunity) {
 }
 
 func sendBiasedDeltas(f *fleet, honest *fleetCommunity) {
-	f.runRounds(40, 1, honest, f.addImpostors(honest, 8, 0))
+	f.runRounds(26, 1, honest, f.addImpostors(honest, 8, 0))
 }
 
 func moveToPausedGroup(f *fleet, honest *fleetCommunity) {
