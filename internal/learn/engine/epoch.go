@@ -32,7 +32,6 @@ type Epoch struct {
 	// These are computed on first use.
 	getHierarchy    func() *grouping.Hierarchy
 	getTaskStepSize func() float64
-	getFleetShares  func() map[uint64]float64
 	registry        atomic.Pointer[registry.Registry]
 }
 

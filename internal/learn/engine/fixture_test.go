@@ -20,7 +20,7 @@ const ServedModel = "served"
 // testTask drives the engine as a node does.
 type testTask struct {
 	*State
-	t *testing.T
+	t testing.TB
 }
 
 // newTestTask returns groups of equal support, with IDs from 1, at centroids.

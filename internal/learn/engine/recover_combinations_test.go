@@ -78,7 +78,7 @@ func (c *testTask) checkLossCombinations(id uint64, delta Delta) {
 	}
 	for _, lostNames := range combinations {
 		for _, updateCount := range []int{0, 2} {
-			c.t.Run(fmt.Sprintf("version=%d/group=%d/%s/updates=%d", c.Version, id, lostNames, updateCount), func(t *testing.T) {
+			c.t.(*testing.T).Run(fmt.Sprintf("version=%d/group=%d/%s/updates=%d", c.Version, id, lostNames, updateCount), func(t *testing.T) {
 				(&testTask{c.State, t}).checkLossRecovery(id, lostNames, updateCount, delta)
 			})
 		}
