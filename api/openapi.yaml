@@ -798,7 +798,7 @@ components:
         created_version: {type: integer}
         released_version: {type: integer, description: The version at which the served model last changed}
         pinned: {type: boolean}
-        support: {type: number, description: Proportional to the count of active clients}
+        support: {type: number, description: The decaying sum of balance weights}
         mean_staleness_s: {type: number}
         idle_s: {type: number}
         served_loss: {type: [number, "null"]}

@@ -39,7 +39,7 @@ type Group struct {
 // GroupStatistics are decaying estimates from a group's recent updates.
 // The loss fields are null until clients report losses.
 type GroupStatistics struct {
-	// Support is the decaying sum of balance weights; it is proportional to the active client count.
+	// Support is the decaying sum of balance weights. It grows with the active client count.
 	Support float64 `json:"support"`
 	// MeanStalenessSeconds is the mean time from check-in to upload.
 	MeanStalenessSeconds float64  `json:"mean_staleness_s"`

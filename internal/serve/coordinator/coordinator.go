@@ -95,7 +95,7 @@ func New(options Options) *Coordinator {
 	coordinator.queue = newRequestQueue()
 	coordinator.quorum.Store(new(context.Background()))
 	coordinator.quotaRefusals = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
-		Name: "acfl_quota_refusals_total", Help: "Check-ins and uploads that this node refused because the task exceeded its quota.",
+		Name: "acfl_quota_refusals_total", Help: "Check-ins and uploads that this node refused or deferred because the task exceeded its quota.",
 	})
 	coordinator.deployments = promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "acfl_deployments_total", Help: "Check-ins with a signature, by the model that they returned: the group's own, a substitute or the initial one.",

@@ -51,6 +51,9 @@ func (c *Coordinator) paceClient(
 		Pacing: state.Settings.Pacing, IsPrivate: state.Privacy != nil, Group: state.Router.GetPacingGroup(group),
 		Capacity: c.getCapacity(state), NodeCount: c.countReachable(view.Control.Voters),
 	}, client, time.Since(c.startTime).Seconds())
+	if deferral.Reason == api.DeferralQuota {
+		c.quotaRefusals.Inc()
+	}
 	if deferral.Reason != "" {
 		c.deferrals.WithLabelValues(string(deferral.Reason)).Inc()
 		reply.Deferral, reply.NextUploadSeconds = deferral.Reason, uint64(math.Ceil(deferral.Seconds))
