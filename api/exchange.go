@@ -32,9 +32,9 @@ type CheckInRequest struct {
 	Locale     string
 	Attributes url.Values
 	Invitation string
-	// PrefersMinimal is set if the request has PreferMinimal.
-	PrefersMinimal bool
-	Body           []byte
+	// IsAsk is set if the request has HeaderAsk. It then has no Body, and its reply no model.
+	IsAsk bool
+	Body  []byte
 }
 
 // CheckInReply is the reply to a CheckInRequest. Ticket is empty if the request's body was, or the client is ineligible.

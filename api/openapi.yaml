@@ -137,6 +137,7 @@ paths:
         - {name: Acfl-Incumbent, in: header, description: "The entry that the deployed model is, or was trained from", schema: {type: string, maxLength: 64}}
         - {name: Acfl-Received, in: header, description: The last such header of a reply, schema: {type: string, maxLength: 1024}}
         - $ref: "#/components/parameters/Attributes"
+        - {name: Acfl-Ask, in: header, description: "Without a body: the reply is a 204 with Acfl-Group and the invitation or deferral, and names no model or version", schema: {type: string, enum: ["1"]}}
         - {name: Acfl-Invitation, in: header, description: "With a signature: that header of the round's first check-in", schema: {type: string, maxLength: 128}}
         - {name: Prefer, in: header, description: Omits a body that has an Acfl-Model-Url, schema: {type: string, enum: [return=minimal]}}
       requestBody:

@@ -2,6 +2,8 @@ package api
 
 // HTTP headers by which the cluster selects who trains. docs/pacing.md describes the exchange.
 const (
+	// HeaderAsk with the value HeaderTrue marks a check-in without a signature that asks only whether to train.
+	HeaderAsk = "Acfl-Ask"
 	// HeaderAttributes holds the client's attributes for Settings.Eligibility, in form encoding.
 	HeaderAttributes = "Acfl-Attributes"
 	// HeaderInvitation is in the reply to a check-in without a signature. The client echoes it with its signature.

@@ -16,7 +16,7 @@ import (
 
 // sendAsk checks in without a signature. header alternates names and values.
 func (c *testClient) sendAsk(header ...string) httpReply {
-	header = append(header, api.HeaderTask, c.cluster.taskID, "Prefer", api.PreferMinimal, api.HeaderFrozen, api.FrozenOmit)
+	header = append(header, api.HeaderTask, c.cluster.taskID, api.HeaderAsk, api.HeaderTrue)
 	return c.cluster.sendRequest(c.nodeIndex, c.token, "POST /v1/clients/"+c.id+"/checkins", nil, header...)
 }
 
@@ -46,6 +46,10 @@ func TestClusterInvitesOrDefersEachClient(t *testing.T) {
 		t.Errorf("the deferral has %v, expected about an hour and group %d", reply.Header, receipt.Group)
 	}
 	c.requireDeferral(bob.sendAsk(), "")
+	reply = c.sendRequest(0, alice.token, "POST /v1/clients/alice/checkins", nil, api.HeaderTask, c.taskID)
+	if len(reply.body) == 0 || reply.Header.Get(api.HeaderGroup) != fmt.Sprint(receipt.Group) || reply.Header.Get(api.HeaderNextUpload) == "" {
+		t.Errorf("an empty check-in got %v, expected the model of group %d and a deferral", reply.Header, receipt.Group)
+	}
 	// A library of 0.3 sends its signature at once, and then skips its upload.
 	if header := alice.checkIn(newSignature(0)).Header; header.Get(api.HeaderNextUpload) == "" || alice.ticket == "" {
 		t.Errorf("a check-in without an invitation got %v, expected a deferral and a ticket", header)

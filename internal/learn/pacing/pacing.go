@@ -34,7 +34,7 @@ type Stage int
 
 // The stages.
 const (
-	// StageAsk has no signature, and declines the model. An invitation uses up capacity.
+	// StageAsk has api.HeaderAsk. An invitation uses up capacity.
 	StageAsk Stage = iota
 	// StageRefresh has no signature. Its client may never train, so it uses up no capacity.
 	StageRefresh

@@ -36,10 +36,24 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	}
 	ctx, end := c.beginRequest(ctx, request.Body)
 	defer end()
+	// An ask gets no model, so P3 does not apply, and a linearizable read would be most of its cost. Only a refusal needs one.
+	if view := c.Ledger.GetView(); request.IsAsk && view.HasTask() {
+		if state, err := c.Catalog.Load(ctx, view); err == nil {
+			if reply, err := c.answerCheckIn(ctx, state, request, stage); err == nil {
+				return reply, nil
+			}
+		}
+	}
 	state, err := c.readState(ctx)
 	if err != nil {
 		return api.CheckInReply{}, err
 	}
+	return c.answerCheckIn(ctx, state, request, stage)
+}
+
+func (c *Coordinator) answerCheckIn(
+	ctx context.Context, state *catalog.State, request api.CheckInRequest, stage pacing.Stage,
+) (api.CheckInReply, error) {
 	if err := c.checkNotEnded(state); err != nil {
 		return api.CheckInReply{}, err
 	}
@@ -62,9 +76,10 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	if err != nil {
 		return api.CheckInReply{}, err
 	}
-	reply.Model, err = c.Catalog.GetDeployedModel(ctx, state, deployment, request.Encoding)
-	if err != nil {
-		return api.CheckInReply{}, err
+	if reply.Group = deployment.Group; !request.IsAsk {
+		if reply.Model, err = c.Catalog.GetDeployedModel(ctx, state, deployment, request.Encoding); err != nil {
+			return api.CheckInReply{}, err
+		}
 	}
 	if err := c.paceClient(&reply, state, request, client, deployment.Group, stage); err != nil {
 		return api.CheckInReply{}, err

@@ -22,7 +22,7 @@ const invitationLifetime = time.Hour
 // getStage treats an invalid or expired invitation as absent.
 func (c *Coordinator) getStage(request api.CheckInRequest) pacing.Stage {
 	switch {
-	case len(request.Body) == 0 && request.PrefersMinimal:
+	case request.IsAsk:
 		return pacing.StageAsk
 	case len(request.Body) == 0:
 		return pacing.StageRefresh

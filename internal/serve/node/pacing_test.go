@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -10,7 +11,7 @@ import (
 
 func (c *testCluster) sendAsk(nodeID uint64, marker int) api.CheckInReply {
 	return require.Value(c.getCoordinator(nodeID).CheckIn(c.ctx, api.CheckInRequest{
-		ClientID: fmt.Sprint("client", marker), TaskID: c.task.TaskID, Encoding: api.EncodingF32, PrefersMinimal: true, IsEvaluator: true,
+		ClientID: fmt.Sprint("client", marker), TaskID: c.task.TaskID, Encoding: api.EncodingF32, IsAsk: true, IsEvaluator: true,
 	}))
 }
 
@@ -20,6 +21,8 @@ func TestEveryNodeDefersUntilTheIntervalEndsWithoutWriting(t *testing.T) {
 		require.Value(c.getCoordinator(1).Flush(c.ctx, api.FlushRequest{AdvanceSeconds: 10_000}))
 		group := c.contributeUpdate(1, 1, 0).Group
 		for _, expected := range []api.DeferralReason{api.DeferralInterval, api.DeferralInterval, ""} {
+			// An ask reads only its node's own state.
+			time.Sleep(time.Second)
 			appliedIndex := c.getCoordinator(1).GetStatus().AppliedIndex
 			for id := range c.nodes {
 				if reply := c.sendAsk(id, 0); reply.Deferral != expected || reply.Group != group || reply.Ticket != "" {
@@ -42,6 +45,7 @@ func TestPrivateTaskRefusesWhatHasNoNoise(t *testing.T) {
 			require.ErrorContains(c, err, "a private task cannot have")
 		}
 		c.contributeUpdate(1, 0, 0)
+		time.Sleep(time.Second)
 		for marker, expected := range []api.DeferralReason{api.DeferralPrivacy, ""} {
 			if reply := c.sendAsk(2, marker); reply.Deferral != expected || reply.MetricsTicket+reply.Evaluation.Ticket != "" || reply.SkipsLocal {
 				c.Errorf("client %d got %+v, expected the deferral %q and no sampling", marker, reply, expected)

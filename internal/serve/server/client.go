@@ -1,8 +1,6 @@
 package server
 
 import (
-	"strings"
-
 	"github.com/acfl/acfl/api"
 )
 
@@ -29,7 +27,11 @@ func (s *Server) checkIn(e *exchange) (err error) {
 		return err
 	}
 	request.Invitation = e.request.Header.Get(api.HeaderInvitation)
-	request.PrefersMinimal = strings.Contains(e.request.Header.Get("Prefer"), api.PreferMinimal)
+	if request.IsAsk, err = e.parseFlagHeader(api.HeaderAsk); err != nil {
+		return err
+	} else if request.IsAsk && e.request.ContentLength != 0 {
+		return api.NewProblem(api.CodeInvalidRequest, "a check-in with %s must have no body", api.HeaderAsk)
+	}
 	maxBytes, err := e.coordinator.AdmitCheckIn(e.ctx, e.clientID)
 	if err != nil {
 		return err
@@ -43,6 +45,12 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	if request.IsAsk {
+		e.setPacingHeaders(reply)
+		e.setEvaluationHeaders(api.EvaluationRequest{Ticket: reply.Evaluation.Ticket}, api.Offer{IsIncumbentWithdrawn: reply.Offer.IsIncumbentWithdrawn})
+		e.setIntegerHeader(api.HeaderGroup, reply.Group)
+		return e.writeNoContent(nil)
 	}
 	model, err := s.buildDownload(e, reply.Model, hasFrozen)
 	if err != nil {
