@@ -26,6 +26,14 @@ func Notify(channel chan<- struct{}) {
 	}
 }
 
+// Drain discards the pending notification of a channel with a capacity of 1, if it has one.
+func Drain(channel <-chan struct{}) {
+	select {
+	case <-channel:
+	default:
+	}
+}
+
 // StartTicker returns a channel that is notified once in each interval, until stop is called. Unlike that of a time.Ticker,
 // its reader never runs an expired timer itself, which can crash the race detector of Go 1.26 under testing/synctest.
 func StartTicker(interval time.Duration) (_ <-chan struct{}, stop func()) {

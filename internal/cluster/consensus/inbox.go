@@ -37,7 +37,6 @@ type inbox struct {
 
 type inboundEnvelope struct {
 	incarnationNumber uint64
-	isLightlyLoaded   bool
 	appliedIndex      uint64
 	fences            map[uint64]uint64
 	messages          []*raftpb.Message
@@ -49,8 +48,7 @@ func decodeEnvelope(fromNodeID uint64, data []byte) (inboundEnvelope, error) {
 		return inboundEnvelope{}, err
 	}
 	decoded := inboundEnvelope{
-		incarnationNumber: envelope.IncarnationNumber, isLightlyLoaded: envelope.IsLightlyLoaded,
-		appliedIndex: envelope.AppliedIndex, fences: envelope.Fences,
+		incarnationNumber: envelope.IncarnationNumber, appliedIndex: envelope.AppliedIndex, fences: envelope.Fences,
 	}
 	for _, encoded := range envelope.Messages {
 		message := &raftpb.Message{}
@@ -100,12 +98,11 @@ func (in *inbox) stepEnvelope(envelope inboundEnvelope) {
 		case raftpb.MsgProp:
 			if in.isLeader() {
 				in.proposals.forwarded = append(in.proposals.forwarded, message.Entries...)
-				in.outbox.noteRequest(message, envelope.isLightlyLoaded)
+				in.outbox.noteProposal(message.GetFrom())
 			}
 		case raftpb.MsgReadIndex:
 			// A follower would forward it under the sender's ID, past that sender's fence.
 			if in.isLeader() && !in.leadership.mustPostponeReads() {
-				in.outbox.noteRequest(message, envelope.isLightlyLoaded)
 				in.stepMessage(message)
 			}
 		case raftpb.MsgReadIndexResp:

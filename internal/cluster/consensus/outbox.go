@@ -10,50 +10,48 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
+	"github.com/acfl/acfl/internal/cluster/transport"
 )
 
 const (
-	// A paced node flushes once per flushIntervalPerPeer times its peer count, up to maxFlushInterval.
-	// An idle one has flushBurst flushes without delay.
+	// Under light load a leader flushes once per flushIntervalPerPeer times its peer count, up to maxFlushInterval,
+	// after flushBurst flushes without delay. That bounds its messages until the transport has measured a rise of the load.
 	flushIntervalPerPeer = 350 * time.Microsecond
 	maxFlushInterval     = 7 * time.Millisecond
 	flushBurst           = 16
-	// Each of the leader's flushes costs every node an fsync. Under heavy
-	// load that delays requests more than a longer interval does.
-	heavyLoadIntervalFactor = 2
 
-	// A node is lightly loaded below lightRequestRate proposals and read batches a second, averaged over about
-	// requestMeterBurst requests. The leader answers each of those separately, so all its peers share lightClusterRequestRate.
-	lightRequestRate        = 300
-	lightClusterRequestRate = 3300
-	requestMeterBurst       = 64
+	// Under load there are roundsPerFlushInterval rounds in each flush interval of the transport.
+	// The leader flushes after leaderOffsetPercent of a round, when the followers' requests have arrived.
+	roundsPerFlushInterval = 2
+	leaderOffsetPercent    = 35
 
-	// maxAwaitedIndexes bounds expressPeer.awaitedIndexes.
+	// maxAwaitedIndexes bounds proposer.awaitedIndexes.
 	maxAwaitedIndexes = 64
 )
 
 // outbox collects outgoing messages until a flush sends one envelope to each node.
 //
-// The leader's flushes are paced, because each one costs a packet to and from
-// every peer. A request would wait for a flush at each of its four hops, so a
-// lightly loaded follower is exempt: it sends at once, and the leader answers
-// it at once. Under heavy load every hop is paced. See journal/raft-loop.md.
+// Each of the leader's flushes costs a packet to and from every peer, and an fsync on every node. So under load the
+// cluster works in rounds: the followers flush their requests at the same time, and the leader its appends and heartbeats
+// shortly after. Votes, acknowledgments and the answers to requests are urgent, and do not wait for a flush.
+// Under light load a follower flushes at once. See journal/flush-interval.md.
 type outbox struct {
 	*core
-	fences       *fenceTable
-	queues       map[uint64][]*raftpb.Message // by the destination's Raft ID
-	limiter      *rate.Limiter
-	timer        *time.Timer
-	isScheduled  bool
-	requestMeter *rate.Limiter // each request takes a token, unless a lightly loaded follower sent it
+	fences      *fenceTable
+	queues      map[uint64][]*raftpb.Message // by the destination's Raft ID
+	limiter     *rate.Limiter
+	timer       *time.Timer
+	isScheduled bool
 
-	expressPeers map[uint64]*expressPeer // on the leader, by Raft ID
-	// urgent lists the express peers whose queue holds an answer.
+	proposers map[uint64]*proposer // on the leader, by Raft ID
+	// acknowledgedIndex is that of the latest MsgAppResp.
+	acknowledgedIndex uint64
+	// urgent lists the Raft IDs whose queue holds an urgent message.
 	urgent []uint64
 }
 
-// expressPeer is a follower that was lightly loaded at its latest request.
-type expressPeer struct {
+// proposer is a follower that has forwarded entries.
+type proposer struct {
 	hasUnappendedEntries bool
 	// awaitedIndexes are the ascending log indexes whose commit it waits for.
 	awaitedIndexes []uint64
@@ -61,53 +59,42 @@ type expressPeer struct {
 
 func newOutbox(c *core, fences *fenceTable) *outbox {
 	return &outbox{
-		core:         c,
-		fences:       fences,
-		queues:       map[uint64][]*raftpb.Message{},
-		limiter:      rate.NewLimiter(rate.Inf, flushBurst),
-		timer:        time.NewTimer(math.MaxInt64),
-		requestMeter: rate.NewLimiter(lightRequestRate, requestMeterBurst),
-		expressPeers: map[uint64]*expressPeer{},
+		core:      c,
+		fences:    fences,
+		queues:    map[uint64][]*raftpb.Message{},
+		limiter:   rate.NewLimiter(rate.Inf, flushBurst),
+		timer:     time.NewTimer(math.MaxInt64),
+		proposers: map[uint64]*proposer{},
 	}
 }
 
 func (o *outbox) setPeerCount(peerCount int) {
 	o.limiter.SetLimit(rate.Every(min(time.Duration(peerCount)*flushIntervalPerPeer, maxFlushInterval)))
-	o.requestMeter.SetLimit(rate.Limit(min(lightRequestRate, lightClusterRequestRate/max(peerCount, 1))))
 }
-
-func (o *outbox) isLightlyLoaded() bool { return o.requestMeter.Tokens() >= requestMeterBurst/2 }
 
 // reserveFlush returns the time until the next flush.
 func (o *outbox) reserveFlush() time.Duration {
-	switch {
-	case !o.isLightlyLoaded():
-		return o.limiter.ReserveN(time.Now(), heavyLoadIntervalFactor).Delay()
-	case o.isLeader():
-		return o.limiter.Reserve().Delay()
+	switch roundInterval := o.options.Transport.GetFlushInterval() / roundsPerFlushInterval; {
+	case !o.isLeader():
+		return transport.ComputeFlushDelay(roundInterval, 0)
+	case roundInterval > 0:
+		return transport.ComputeFlushDelay(roundInterval, roundInterval*leaderOffsetPercent/100)
 	default:
-		return 0
+		return o.limiter.Reserve().Delay()
 	}
 }
 
-// noteRequest records a follower's MsgProp or MsgReadIndex on the leader.
-func (o *outbox) noteRequest(message *raftpb.Message, isLightlyLoaded bool) {
-	if !isLightlyLoaded {
-		o.requestMeter.Allow() // Clients avoid the leader, so its own requests understate its load.
-		delete(o.expressPeers, message.GetFrom())
-		return
+// noteProposal records a MsgProp of the follower raftID on the leader.
+func (o *outbox) noteProposal(raftID uint64) {
+	if o.proposers[raftID] == nil {
+		o.proposers[raftID] = &proposer{}
 	}
-	peer := o.expressPeers[message.GetFrom()]
-	if peer == nil {
-		peer = &expressPeer{}
-		o.expressPeers[message.GetFrom()] = peer
-	}
-	peer.hasUnappendedEntries = peer.hasUnappendedEntries || message.GetType() == raftpb.MsgProp
+	o.proposers[raftID].hasUnappendedEntries = true
 }
 
 // noteAppend records that the forwarded entries so far are in the log, through lastIndex.
 func (o *outbox) noteAppend(lastIndex uint64) {
-	for _, peer := range o.expressPeers {
+	for _, peer := range o.proposers {
 		if peer.hasUnappendedEntries && len(peer.awaitedIndexes) < maxAwaitedIndexes {
 			peer.hasUnappendedEntries, peer.awaitedIndexes = false, append(peer.awaitedIndexes, lastIndex)
 		}
@@ -119,12 +106,31 @@ func (o *outbox) addMessage(message *raftpb.Message) {
 	raftID := message.GetTo()
 	queue := slices.DeleteFunc(o.queues[raftID], func(older *raftpb.Message) bool { return isSuperseded(older, message) })
 	o.queues[raftID] = append(queue, message)
-	if peer := o.expressPeers[raftID]; peer != nil {
+	if o.recordUrgency(message) && !slices.Contains(o.urgent, raftID) {
+		o.urgent = append(o.urgent, raftID)
+	}
+}
+
+// recordUrgency reports whether message is urgent, given the earlier messages.
+func (o *outbox) recordUrgency(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgProp, raftpb.MsgReadIndex:
+		return false
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		peer := o.proposers[message.GetTo()]
+		if peer == nil {
+			return false
+		}
 		committedCount, _ := slices.BinarySearch(peer.awaitedIndexes, message.GetCommit()+1)
 		peer.awaitedIndexes = peer.awaitedIndexes[committedCount:]
-		if committedCount > 0 || message.GetType() == raftpb.MsgReadIndexResp {
-			o.urgent = append(o.urgent, raftID)
-		}
+		return committedCount > 0
+	case raftpb.MsgAppResp:
+		// Raft also answers a MsgApp that carries only a commit index.
+		previousIndex := o.acknowledgedIndex
+		o.acknowledgedIndex = message.GetIndex()
+		return message.GetReject() || o.acknowledgedIndex != previousIndex
+	default:
+		return true
 	}
 }
 
@@ -145,7 +151,6 @@ func isSuperseded(older, newer *raftpb.Message) bool {
 	}
 }
 
-// sendUrgent sends the answers that may not wait for a flush.
 func (o *outbox) sendUrgent() {
 	for _, raftID := range o.urgent {
 		o.sendQueue(raftID)
@@ -157,6 +162,7 @@ func (o *outbox) sendAll() {
 	for raftID := range o.queues {
 		o.sendQueue(raftID)
 	}
+	o.urgent = o.urgent[:0]
 }
 
 func (o *outbox) sendQueue(raftID uint64) {
@@ -165,7 +171,7 @@ func (o *outbox) sendQueue(raftID uint64) {
 		return
 	}
 	delete(o.queues, raftID)
-	envelope := &wire.Envelope{IncarnationNumber: o.incarnation.Number, IsLightlyLoaded: o.isLightlyLoaded(), AppliedIndex: o.applied.Position.GetIndex()}
+	envelope := &wire.Envelope{IncarnationNumber: o.incarnation.Number, AppliedIndex: o.applied.Position.GetIndex()}
 	if slices.ContainsFunc(messages, isCountedInQuorum) {
 		envelope.Fences = o.fences.listFences()
 	}

@@ -61,6 +61,8 @@ func (r *Replica) WaitForRead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.options.Transport.BeginRequest()
+	defer r.options.Transport.EndRequest()
 	return s.waitForSignal(ctx, s.reads.joinBatch().done)
 }
 

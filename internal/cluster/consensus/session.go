@@ -110,10 +110,8 @@ func (s *session) runLoop() (err error) {
 		case envelope := <-s.inbox.envelopes:
 			s.inbox.stepEnvelope(envelope)
 		case next := <-s.proposals.submitted:
-			s.outbox.requestMeter.Allow()
 			s.proposals.addProposal(next)
 		case <-s.reads.wake:
-			s.outbox.requestMeter.Allow()
 			s.reads.needsRequest = true
 		case <-s.outbox.timer.C:
 			s.flushOutbox()
@@ -195,7 +193,10 @@ func (s *session) routeMessage(message *raftpb.Message) {
 
 // scheduleFlush sends what may not wait, and sets the timer for the rest.
 func (s *session) scheduleFlush() {
-	s.outbox.sendUrgent()
+	// A follower's answer to a heartbeat waits for the acknowledgment of the entries that came with it, or for the next flush.
+	if !s.log.isBusy || s.isLeader() {
+		s.outbox.sendUrgent()
+	}
 	hasRequests := len(s.proposals.unsent) > 0 || len(s.proposals.forwarded) > 0 || s.reads.needsRequest
 	if s.outbox.isScheduled || (len(s.outbox.queues) == 0 && (!hasRequests || !s.hasLeader())) {
 		return

@@ -145,7 +145,7 @@ func (s *session) publishState() {
 	if isNewLeader && next.leaderNodeID != 0 {
 		s.options.Logger.Info("leader elected", "leader", next.leaderNodeID, "term", next.term)
 		s.metrics.leaderChanges.Inc()
-		clear(s.outbox.expressPeers)
+		clear(s.outbox.proposers)
 		s.proposals.requeueSentBefore(time.Now())
 		s.reads.retryIfSentBefore(time.Now())
 	}

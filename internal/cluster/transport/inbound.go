@@ -101,6 +101,7 @@ func (in *inbound) sendPong() {
 func (in *inbound) dispatchFrame(received frame) error {
 	switch received.kind {
 	case kindPing:
+		in.transport.recordRequestRate(in.remote.nodeID, received.callID)
 		in.sendPong()
 	case kindMessage:
 		in.transport.deliverMessage(in.remote.nodeID, received.method, received.body)

@@ -116,7 +116,7 @@ func (o *outbound) callMethod(ctx context.Context, m Method, parts [][]byte) ([]
 
 	if m.Bulk {
 		o.transport.pacer.recordForegroundCall()
-		o.transport.load.addBytes(SumLengths(parts))
+		o.transport.load.AddCount(SumLengths(parts))
 	}
 	call := &pendingCall{lastFrame: make(chan frame, 1)}
 	callID := o.addCall(call, m)

@@ -59,6 +59,8 @@ type peer struct {
 
 	silentTicks atomic.Int32
 	redial      chan struct{}
+	// requestsPerSecond is from the peer's latest ping.
+	requestsPerSecond atomic.Uint64
 
 	mutex sync.Mutex
 	state peerState
@@ -123,7 +125,7 @@ func (p *peer) checkLane(lane *outbound, isControl, isPingDue bool) {
 		p.transport.logRateLimited("replacing a hung peer connection", "peer", p.id, "is_control", isControl, "error", err)
 		lane.fail(err)
 	case isPingDue || isControl && silentTicks > 1:
-		lane.tryEnqueueFrame(encodeFrame(kindPing, 0, ""))
+		lane.tryEnqueueFrame(p.transport.encodePing())
 	}
 }
 

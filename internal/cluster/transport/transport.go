@@ -103,11 +103,15 @@ type endpoint struct {
 	processKey     string
 	metrics        metrics
 	pacer          *pacer
-	load           loadMeter
 	ctx            context.Context
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup
 	warningLimiter rate.Sometimes
+
+	// load measures the sent bytes that a client waits for.
+	load          RateMeter
+	requests      requestMeter
+	flushInterval atomic.Int64 // a time.Duration
 
 	controlHandlerBytes, bulkHandlerBytes *semaphore.Weighted
 	// The keys are method names.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
@@ -45,13 +46,14 @@ func (c *Coordinator) proposeBatches(ctx context.Context) {
 }
 
 // collectBatch returns nil once ctx ends. One reply of a storage node completes many uploads at once, and every
-// replica pays for each command. So only one proposer collects, and it yields to the runnable uploads first.
+// replica pays for each command. So only one proposer collects, and it first waits for the rest of the burst.
 func (c *Coordinator) collectBatch(ctx context.Context) []*pendingAccept {
 	c.collectorSlot <- struct{}{}
 	defer func() { <-c.collectorSlot }()
 	select {
 	case first := <-c.acceptQueue:
 		runtime.Gosched()
+		syncutil.Sleep(ctx, c.Transport.GetBurstDuration())
 		return c.extendBatch(first)
 	case <-ctx.Done():
 		return nil

@@ -25,16 +25,19 @@ func (s *Store) Replicate(ctx context.Context, key Key, data []byte, voters []ui
 	if len(data) > MaxPayloadBytes {
 		return fmt.Errorf("payload of %d bytes exceeds the limit of %d", len(data), MaxPayloadBytes)
 	}
-	s.sender.payloadCount.Add(1)
-	defer s.sender.payloadCount.Add(-1)
+	s.transport.BeginRequest()
+	defer s.transport.EndRequest()
 	id := key.computeID(data)
 	request := quorum.Request{Voters: voters, DataBytes: len(data), MaxDataShardCount: s.dataShardLimit}
+	isReencoded := false
 	request.StartTransfer = func(round *quorum.Round) (quorum.Transfer, error) {
 		encoding := erasure.Encoding{Code: round.Code, ID: id, DataBytes: len(data)}
 		d := &distribution{Layout: round.Layout, key: key, encoding: encoding, syncedNodes: make([]uint64, 0, len(voters))}
-		return s.newTransfer(d, data, round.ReportOutcome)
+		t, err := s.newTransfer(d, data, round.ReportOutcome)
+		t.isHedging, isReencoded = isReencoded, true
+		return t, err
 	}
-	if len(data) <= maxLightPayloadBytes && !s.sender.isHeavilyLoaded() {
+	if len(data) <= maxLightPayloadBytes && s.isLightlyLoaded() {
 		request.Fanout = quorum.FanoutRedundant
 	}
 	result, err := s.writer.Write(ctx, request)
@@ -56,7 +59,9 @@ type transfer struct {
 	// reportOutcome must not block.
 	reportOutcome func(node uint64, err error)
 	shards        [][]byte
-	isClosed      atomic.Bool
+	// isHedging is set once the payload's first fragments are queued.
+	isHedging bool
+	isClosed  atomic.Bool
 	// scratch returns to the pool when Close and every delivery have released it.
 	scratch        []byte
 	referenceCount atomic.Int32
@@ -72,7 +77,8 @@ func (s *Store) newTransfer(d *distribution, data []byte, reportOutcome func(nod
 func (t *transfer) SendFragments(nodes []uint64) {
 	t.margins.beginDeliveries(t.distribution, len(nodes))
 	t.referenceCount.Add(int32(len(nodes)))
-	t.sender.enqueueTransfer(t, nodes)
+	t.sender.enqueueTransfer(t, nodes, t.isHedging)
+	t.isHedging = true
 }
 
 func (t *transfer) Close(isDurable bool) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
@@ -22,15 +21,6 @@ const (
 	maxRequestsInFlight = 16
 	maxQueuedBytes      = 256 << 20
 	storeTimeout        = 10 * time.Second
-
-	// A request costs its packets, system calls and a sync, however few fragments
-	// it carries. So after a flush the sender pauses, in proportion to the number
-	// of storage nodes and, under light load, of concurrent payloads. An idle node adds no latency.
-	pausePerFragment = 350 * time.Microsecond
-	maxPausePerNode  = 2 * time.Millisecond
-	maxPause         = 60 * time.Millisecond
-	// The pause ends once each storage node has flushBytes to receive. A larger request saves little more.
-	flushBytes = 112 << 10
 )
 
 type nodeQueue struct {
@@ -39,17 +29,14 @@ type nodeQueue struct {
 	requestCount int
 }
 
-// A sender batches the fragments of concurrent payloads into one request for
-// each storage node. It flushes all storage nodes together, so a payload waits only once.
+// A sender batches the fragments of concurrent payloads into one request for each storage node,
+// which it sends at the transport's next flush time.
 type sender struct {
-	selector        *placement.Selector
-	isHeavilyLoaded func() bool
-	storeTimeout    time.Duration
-	// payloadCount is the number of calls of Replicate in progress.
-	payloadCount atomic.Int64
-	// pause is the latest pause, in nanoseconds.
-	pause           atomic.Int64
-	hasWork, isFull chan struct{}
+	selector     *placement.Selector
+	transport    *transport.Transport
+	storeTimeout time.Duration
+	// isUrgent ends the wait for the flush time.
+	hasWork, isUrgent chan struct{}
 
 	mutex  sync.Mutex
 	queues map[uint64]*nodeQueue
@@ -59,13 +46,14 @@ type sender struct {
 
 func newSender(selector *placement.Selector, peers *transport.Transport) *sender {
 	return &sender{
-		selector: selector, isHeavilyLoaded: peers.IsHeavilyLoaded, storeTimeout: peers.ScaleTimeout(storeTimeout),
-		hasWork: make(chan struct{}, 1), isFull: make(chan struct{}, 1), queues: map[uint64]*nodeQueue{},
+		selector: selector, transport: peers, storeTimeout: peers.ScaleTimeout(storeTimeout),
+		hasWork: make(chan struct{}, 1), isUrgent: make(chan struct{}, 1), queues: map[uint64]*nodeQueue{},
 	}
 }
 
 // enqueueTransfer leads to one call of t.finishDelivery for each of nodes, unless runFlushes has returned.
-func (s *sender) enqueueTransfer(t *transfer, nodes []uint64) {
+// A hedge, which has already waited for a flush, and a full request are sent at once.
+func (s *sender) enqueueTransfer(t *transfer, nodes []uint64, isHedge bool) {
 	fragmentBytes := t.encoding.ComputeFragmentBytes()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -82,8 +70,8 @@ func (s *sender) enqueueTransfer(t *transfer, nodes []uint64) {
 		queue.transfers = append(queue.transfers, t)
 		queue.queuedBytes += fragmentBytes
 	}
-	if s.unflushedBytes += fragmentBytes; s.unflushedBytes >= flushBytes {
-		syncutil.Notify(s.isFull)
+	if s.unflushedBytes += fragmentBytes; isHedge || s.unflushedBytes >= requestBytes {
+		syncutil.Notify(s.isUrgent)
 	}
 	syncutil.Notify(s.hasWork)
 }
@@ -97,35 +85,32 @@ func (s *sender) runFlushes(ctx context.Context) {
 			return
 		case <-s.hasWork:
 		}
-		s.flushQueues(ctx, &requests)
 		// Expired timers that fire concurrently under testing/synctest crash the race detector of Go 1.26.
-		if pause := s.getPause(); pause > 0 {
+		if delay := s.getFlushDelay(); delay > 0 {
 			select {
-			case <-time.After(pause):
-			case <-s.isFull:
+			case <-time.After(delay):
+			case <-s.isUrgent:
 			}
 		}
+		s.flushQueues(ctx, &requests)
 	}
 }
 
-// getPause returns how long a delivery that was just queued can wait for its flush.
-func (s *sender) getPause() time.Duration {
-	return time.Duration(s.pause.Load())
+func (s *sender) getFlushDelay() time.Duration {
+	return transport.ComputeFlushDelay(s.transport.GetFlushInterval(), 0)
 }
 
 func (s *sender) getHedgeDelay() time.Duration {
-	return s.selector.GetHedgeDelay() + s.getPause()
+	return s.selector.GetHedgeDelay() + s.getFlushDelay()
 }
 
 func (s *sender) flushQueues(ctx context.Context, requests *sync.WaitGroup) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unflushedBytes = 0
-	storageNodeCount := 0
+	syncutil.Drain(s.hasWork)
+	syncutil.Drain(s.isUrgent)
 	for node, queue := range s.queues {
-		if len(queue.transfers) > 0 {
-			storageNodeCount++
-		}
 		for queue.requestCount < maxRequestsInFlight {
 			batch := queue.takeBatch(node)
 			if len(batch) == 0 {
@@ -135,12 +120,6 @@ func (s *sender) flushQueues(ctx context.Context, requests *sync.WaitGroup) {
 			requests.Go(func() { s.sendBatch(ctx, node, queue, batch) })
 		}
 	}
-	// One storage node is this node, and one payload has just been sent.
-	perNode := maxPausePerNode
-	if !s.isHeavilyLoaded() {
-		perNode = min(time.Duration(max(s.payloadCount.Load()-1, 0))*pausePerFragment, perNode)
-	}
-	s.pause.Store(int64(min(time.Duration(max(storageNodeCount-1, 0))*perNode, maxPause)))
 }
 
 // takeBatch skips the transfers whose Replicate has returned.
@@ -189,6 +168,7 @@ func (s *sender) sendBatch(ctx context.Context, node uint64, queue *nodeQueue, b
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if queue.requestCount--; queue.requestCount == maxRequestsInFlight-1 {
+		syncutil.Notify(s.isUrgent)
 		syncutil.Notify(s.hasWork)
 	}
 }

@@ -64,19 +64,20 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	nodeID         uint64
-	transport      *transport.Transport
-	records        *segment.Store
-	cache          *cache
-	dataShardLimit int
-	writer         *quorum.Writer
-	sender         *sender
-	margins        *marginTracker
-	fetchSelector  *placement.Selector
-	metrics        metrics
-	ctx            context.Context
-	cancel         context.CancelFunc
-	goroutines     sync.WaitGroup
+	nodeID          uint64
+	transport       *transport.Transport
+	records         *segment.Store
+	cache           *cache
+	dataShardLimit  int
+	isLightlyLoaded func() bool
+	writer          *quorum.Writer
+	sender          *sender
+	margins         *marginTracker
+	fetchSelector   *placement.Selector
+	metrics         metrics
+	ctx             context.Context
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
 
 	// mutex guards collectedBelow, the lowest stamp that is not collected.
 	mutex          sync.Mutex
@@ -87,7 +88,7 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	records, err := segment.Open(segment.Options{
 		Name: "payload", FS: options.FS, Directory: options.Directory, Logger: options.Logger, Registerer: options.Registerer,
-		GetReservedBytes: options.GetReservedBytes,
+		GetReservedBytes: options.GetReservedBytes, GetBatchDelay: options.Transport.GetBurstDuration,
 	})
 	if err != nil {
 		return nil, err
@@ -103,6 +104,7 @@ func Open(options Options) (*Store, error) {
 		metrics:        newMetrics(options.Registerer),
 		fetchSelector:  placement.NewSelector(options.Transport, options.NodeID, fetchMethod),
 	}
+	s.isLightlyLoaded = func() bool { return s.transport.GetFlushInterval() == 0 && !s.transport.IsHeavilyLoaded() }
 	s.sender.selector.GetBusyNode = options.GetLeader
 	if options.WholeCopies {
 		s.dataShardLimit = 1

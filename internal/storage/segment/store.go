@@ -66,8 +66,10 @@ type Options struct {
 	// GetReservedBytes returns the free space that puts leave on the file system, if the store then has recordCount records.
 	// It must not block. Nil means 0.
 	GetReservedBytes func(recordCount int) int64
-	Logger           *slog.Logger
-	Registerer       prometheus.Registerer
+	// GetBatchDelay returns how long a put waits for others to share its sync. Nil means 0.
+	GetBatchDelay func() time.Duration
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // A segment is one file. The store's mutex guards its mutable fields.
@@ -153,6 +155,9 @@ func Open(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("store", options.Name)
 	if options.GetReservedBytes == nil {
 		options.GetReservedBytes = func(int) int64 { return 0 }
+	}
+	if options.GetBatchDelay == nil {
+		options.GetBatchDelay = func() time.Duration { return 0 }
 	}
 	s := &Store{
 		options:        options,

@@ -94,11 +94,17 @@ func (w *writer) commitBatches() {
 	defer w.sealActive()
 	s := w.store
 	for isClosed := false; !isClosed; {
+		isIdle := len(s.hasRequests) == 0
 		select {
 		case <-s.hasRequests:
 		case <-s.ctx.Done():
 		}
+		// Puts that arrived during the previous sync have waited already.
+		if isIdle {
+			syncutil.Sleep(s.ctx, s.options.GetBatchDelay())
+		}
 		s.mutex.Lock()
+		syncutil.Drain(s.hasRequests)
 		batch := s.queue
 		s.queue, isClosed = nil, s.ctx.Err() != nil
 		s.mutex.Unlock()

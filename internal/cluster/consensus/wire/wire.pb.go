@@ -590,8 +590,6 @@ type Envelope struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	IncarnationNumber uint64                 `protobuf:"varint,1,opt,name=incarnation_number,json=incarnationNumber,proto3" json:"incarnation_number,omitempty"`
 	Messages          [][]byte               `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
-	// The sender has few requests, so each answer is worth an envelope of its own.
-	IsLightlyLoaded bool `protobuf:"varint,3,opt,name=is_lightly_loaded,json=isLightlyLoaded,proto3" json:"is_lightly_loaded,omitempty"`
 	// The sender's applied index. A heartbeat's own commit index never exceeds the receiver's log.
 	AppliedIndex uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// With a vote or an acknowledgment: the incarnation number that the sender has fenced for each member's Raft ID.
@@ -642,13 +640,6 @@ func (x *Envelope) GetMessages() [][]byte {
 		return x.Messages
 	}
 	return nil
-}
-
-func (x *Envelope) GetIsLightlyLoaded() bool {
-	if x != nil {
-		return x.IsLightlyLoaded
-	}
-	return false
 }
 
 func (x *Envelope) GetAppliedIndex() uint64 {
@@ -1392,16 +1383,15 @@ const file_wire_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
 	"is_barrier\x18\x03 \x01(\bR\tisBarrier\x12)\n" +
-	"\x10membership_index\x18\x04 \x01(\x04R\x0fmembershipIndex\"\x9f\x02\n" +
+	"\x10membership_index\x18\x04 \x01(\x04R\x0fmembershipIndex\"\xf9\x01\n" +
 	"\bEnvelope\x12-\n" +
 	"\x12incarnation_number\x18\x01 \x01(\x04R\x11incarnationNumber\x12\x1a\n" +
-	"\bmessages\x18\x02 \x03(\fR\bmessages\x12*\n" +
-	"\x11is_lightly_loaded\x18\x03 \x01(\bR\x0fisLightlyLoaded\x12#\n" +
+	"\bmessages\x18\x02 \x03(\fR\bmessages\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12<\n" +
 	"\x06fences\x18\x05 \x03(\v2$.acfl.consensus.Envelope.FencesEntryR\x06fences\x1a9\n" +
 	"\vFencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9e\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x03\x10\x04\"\x9e\x01\n" +
 	"\vPollRequest\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12=\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x1b.acfl.consensus.IncarnationR\vincarnation\x121\n" +
