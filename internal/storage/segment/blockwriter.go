@@ -54,10 +54,15 @@ func (b *blockWriter) flushBuffer() {
 	b.buffer = b.buffer[:0]
 }
 
-// syncBlocks pads the last block with zeros and makes all appended bytes durable.
-func (b *blockWriter) syncBlocks() error {
+// padBlock fills the last block with zeros.
+func (b *blockWriter) padBlock() {
 	var zeros [blockBytes]byte
 	b.appendBytes(zeros[:-b.offset&(blockBytes-1)])
+}
+
+// syncBlocks pads the last block and makes all appended bytes durable.
+func (b *blockWriter) syncBlocks() error {
+	b.padBlock()
 	if b.flushBuffer(); b.err == nil {
 		b.err = b.SyncData()
 	}

@@ -12,7 +12,8 @@ import (
 // A segment file is named v1-SALT.segment, where 1 is the format version and
 // SALT is a random 64-bit integer in hexadecimal. It holds batches of records.
 // Each batch is padded with zeros to a multiple of blockBytes, so a write never
-// touches a block that holds acknowledged data. Integers are little-endian.
+// touches a block that holds acknowledged data. So is a record of minAlignedBytes,
+// and the blocks of deleted records may be holes. Integers are little-endian.
 //
 //	+---------+---------------+---------+--------+-------------+---------------+------+
 //	| magic 4 | body length 4 | stamp 8 | key 32 | body xxh3 8 | header xxh3 8 | body |

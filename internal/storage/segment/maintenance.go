@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -41,7 +42,7 @@ func (s *Store) runMaintenance() {
 	}
 }
 
-// selectReclaimable returns the segments to remove. The empty ones come first,
+// selectReclaimable returns the segments whose garbage is due. The empty ones come first,
 // because their removal frees the space that compaction of the others needs.
 func (s *Store) selectReclaimable() []*segment {
 	isShort := s.isShortOfSpace()
@@ -74,36 +75,79 @@ func (s *Store) reclaimSegments() error {
 	// The copies get files of their own. Among newer records they would soon be garbage again, and those would have to be copied too.
 	compactor := &writer{store: s}
 	defer compactor.sealActive()
+	// A sealed segment gains no record, so one pass over the index serves all.
 	var failures error
+	reclaimable = slices.DeleteFunc(reclaimable, func(g *segment) bool {
+		err := s.sealSegment(g)
+		failures = errors.Join(failures, err)
+		return err != nil
+	})
+	liveRecords, hasRemovedFile := s.listLiveRecords(reclaimable), false
 	for _, g := range reclaimable {
-		err := s.evacuateSegment(g, compactor)
+		s.mutex.Lock()
+		canKeepFile := g.liveBytes > 0 && g.canKeepFile()
+		s.mutex.Unlock()
+		// Not every file system has holes.
+		if canKeepFile && s.punchHoles(g, liveRecords[g], compactor) == nil {
+			continue
+		}
+		keys := make([]Key, len(liveRecords[g]))
+		for index, record := range liveRecords[g] {
+			keys[index] = record.key
+		}
+		err := s.copyRecords(g, keys, compactor)
 		if err == nil {
-			err = s.removeSegment(g)
+			err, hasRemovedFile = s.removeSegment(g), true
 		}
 		failures = errors.Join(failures, err)
+	}
+	if !hasRemovedFile {
+		return failures
 	}
 	return errors.Join(failures, syncDirectory(s.options.FS, s.options.Directory))
 }
 
-// evacuateSegment seals g and durably copies its live records through compactor.
-func (s *Store) evacuateSegment(g *segment, compactor *writer) error {
+func (s *Store) sealSegment(g *segment) error {
 	s.mutex.Lock()
-	isSealed, isEmpty := g.isSealed, g.liveBytes == 0
+	isSealed := g.isSealed
 	s.mutex.Unlock()
-	if isSealed && isEmpty {
+	if isSealed {
 		return nil
 	}
-	if !isSealed {
-		if err := s.submitRequest(s.ctx, &writeRequest{seal: g}); err != nil {
-			return err
+	return s.submitRequest(s.ctx, &writeRequest{seal: g})
+}
+
+func (s *Store) listLiveRecords(segments []*segment) map[*segment][]keyedLocation {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	records := map[*segment][]keyedLocation{}
+	for _, g := range segments {
+		if g.liveBytes > 0 {
+			records[g] = nil
 		}
 	}
-	for keys := s.selectKeys(func(e entry) bool { return e.segment == g }); len(keys) > 0; {
+	if len(records) == 0 {
+		return nil
+	}
+	for key, e := range s.index {
+		if listed, isSelected := records[e.segment]; isSelected {
+			records[e.segment] = append(listed, keyedLocation{location: e.location, key: key})
+		}
+	}
+	return records
+}
+
+// copyRecords durably copies those of keys that are still in g through compactor.
+func (s *Store) copyRecords(g *segment, keys []Key, compactor *writer) error {
+	for len(keys) > 0 {
 		request := &writeRequest{}
 		for size := 0; size < compactionBatchBytes && len(keys) > 0; keys = keys[1:] {
 			e, _ := s.getEntry(keys[0])
+			if e.segment != g {
+				continue
+			}
 			// An unreadable record stays in the index, and removeSegment then keeps the file.
-			if body, err := s.Get(keys[0]); err == nil && e.segment == g {
+			if body, err := s.Get(keys[0]); err == nil {
 				record := newPendingRecord(Record{Key: keys[0], Stamp: e.stamp, Body: body})
 				record.source = e.location
 				request.records = append(request.records, record)

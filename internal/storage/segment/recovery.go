@@ -110,7 +110,8 @@ func (s *Store) recoverSegment(g *segment) error {
 	if _, err := io.ReadFull(file, content); err != nil {
 		return err
 	}
-	s.segments[g], g.fileBytes = struct{}{}, info.Size()
+	g.holeBytes = countHoleBytes(info)
+	s.segments[g], g.fileBytes = struct{}{}, info.Size()-g.holeBytes
 	g.addGarbage(scanRecords(content, g.salt, func(h header, offset int64) {
 		s.indexRecord(h.key, entry{location: location{g, offset, headerBytes + h.bodyBytes}, stamp: h.stamp})
 	}))

@@ -8,9 +8,10 @@
 // the order of files is irrelevant. Deletions are not logged: a collected record
 // can reappear after a restart, until the next Collect.
 //
-// A second goroutine removes segments that have no live record, and compacts
-// those whose garbage has exceeded its limit for CompactionDelay. While the store
-// is short of space, it compacts without that delay and keeps no spare.
+// A second goroutine removes segments that have no live record, and erases the
+// garbage of those in which it has exceeded its limit for CompactionDelay: by punching
+// holes, or else by compaction, which copies the live records. While the store is
+// short of space, it does so without that delay and keeps no spare.
 //
 // An empty segment is first kept as a spare for the writer to overwrite, because
 // a sync that allocates no blocks needs no file system journal commit. A recycled
@@ -26,7 +27,9 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,7 +82,10 @@ type segment struct {
 	isSealed                bool
 	liveBytes, garbageBytes int64
 	// fileBytes also counts the padding of blocks, and the previous content of a recycled file.
-	fileBytes int64
+	// It does not count holeBytes.
+	fileBytes, holeBytes int64
+	// deleted has the records among the garbage.
+	deleted []location
 	// garbageTime is when garbageBytes became positive.
 	garbageTime time.Time
 	// staleTime is the garbageTime of a recycled file's previous content. It is
@@ -88,7 +94,7 @@ type segment struct {
 	// recyclableBytes is the file's size if the writer may reuse it once it has
 	// no live record, and otherwise zero.
 	recyclableBytes int64
-	// isReclaiming means that the maintenance goroutine will remove the file.
+	// isReclaiming means that the maintenance goroutine will remove the file, or has begun to punch holes in it.
 	isReclaiming bool
 }
 
@@ -108,6 +114,11 @@ type location struct {
 	segment *segment
 	// size includes the header.
 	offset, size int64
+}
+
+func (l location) markDeleted() {
+	l.segment.addGarbage(l.size)
+	l.segment.deleted = append(l.segment.deleted, l)
 }
 
 type entry struct {
@@ -193,7 +204,7 @@ func (s *Store) getPath(g *segment) string {
 func (s *Store) indexRecord(key Key, added entry) {
 	previous, exists := s.index[key]
 	if exists && previous.stamp > added.stamp {
-		added.segment.addGarbage(added.size)
+		added.markDeleted()
 		return
 	}
 	if exists {
@@ -208,7 +219,7 @@ func (s *Store) indexRecord(key Key, added entry) {
 func (s *Store) deleteEntry(key Key, e entry) {
 	delete(s.index, key)
 	e.segment.liveBytes -= e.size
-	e.segment.addGarbage(e.size)
+	e.markDeleted()
 }
 
 func (s *Store) getEntry(key Key) (entry, bool) {
@@ -233,19 +244,9 @@ func (s *Store) Retain(key Key, stamp uint64) bool {
 
 // ListKeys returns the keys of all records.
 func (s *Store) ListKeys() []Key {
-	return s.selectKeys(func(entry) bool { return true })
-}
-
-func (s *Store) selectKeys(matches func(entry) bool) []Key {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var keys []Key
-	for key, e := range s.index {
-		if matches(e) {
-			keys = append(keys, key)
-		}
-	}
-	return keys
+	return slices.Collect(maps.Keys(s.index))
 }
 
 // Get reads and verifies the body of key. A corrupt record is dropped from the index.

@@ -175,7 +175,7 @@ func (s *Store) recordOutcome(active *segment, records []pendingRecord, err erro
 		case record.source == location{} || record.source == s.index[record.key].location:
 			s.indexRecord(record.key, entry{location: record.target, stamp: record.stamp})
 		default: // Collected or replaced during compaction.
-			active.addGarbage(record.target.size)
+			record.target.markDeleted()
 		}
 	}
 	previous, s.writeError = s.writeError, err
@@ -191,10 +191,16 @@ func (w *writer) writeRecords(records []pendingRecord) error {
 	start := w.file.offset
 	for index := range records {
 		record := &records[index]
+		isAligned := record.bodyBytes >= minAlignedBytes
+		if isAligned {
+			w.file.padBlock()
+		}
 		record.target = location{w.active, w.file.offset, headerBytes + record.bodyBytes}
 		encoded := record.encode(w.active.salt)
 		w.file.appendBytes(encoded[:])
-		w.file.appendBytes(record.body)
+		if w.file.appendBytes(record.body); isAligned {
+			w.file.padBlock()
+		}
 	}
 	if len(records) == 0 {
 		w.file.appendBytes([]byte{0}) // A probe of a failed disk must write a block.
