@@ -128,6 +128,7 @@ func newTableReplica(b *testing.B) *tableReplica {
 		Catalog:  &ledgerpb.Catalog{Seeds: []*ledgerpb.Seed{{Id: 1}}, NextSeedId: 2},
 		Counters: ledger.Counters{Accepted: *tableClientCount, Clients: *tableClientCount}.Encode(),
 	}}})
+	r.applyDuration = 0
 	return r
 }
 

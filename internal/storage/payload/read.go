@@ -49,7 +49,7 @@ func (s *Store) Read(ctx context.Context, keys []Key, voters []uint64, visit fun
 			fetches.Go(func() {
 				data, err := s.fetchPayload(ctx, keys[index], voters)
 				if err == nil {
-					s.cache.addPayload(keys[index], data) // A substitute for the ingress reads a payload twice, too.
+					s.cache.rebuilt.Add(keys[index], data) // A substitute for the ingress reads a payload twice, too.
 				}
 				outcomes <- fetched{index, data, err}
 			})

@@ -29,8 +29,7 @@ import (
 	"github.com/acfl/acfl/internal/storage/segment"
 )
 
-// maxCacheBytes limits the payloads that this node keeps in memory as their ingress.
-const maxCacheBytes = 1 << 30
+const defaultCacheBytes = 1 << 30
 
 // The suffix of a method name is the version of its messages.
 //
@@ -55,6 +54,8 @@ type Options struct {
 	// nodes; turn it on when latency between sites matters more than bandwidth.
 	// See journal/payload-coding.md.
 	WholeCopies bool
+	// CacheBytes limits the payloads in memory. Zero means 1 GiB.
+	CacheBytes int64
 	// GetLeader, if set, returns the consensus leader or 0. Every request waits for
 	// the leader, so it is the last choice as a storage node. See journal/leader-load.md.
 	GetLeader func() uint64
@@ -97,7 +98,7 @@ func Open(options Options) (*Store, error) {
 		nodeID:         options.NodeID,
 		transport:      options.Transport,
 		records:        records,
-		cache:          newCache(maxCacheBytes),
+		cache:          newCache(cmp.Or(options.CacheBytes, defaultCacheBytes)),
 		dataShardLimit: erasure.MaxDataShards,
 		sender:         newSender(placement.NewSelector(options.Transport, options.NodeID, storeMethod), options.Transport),
 		margins:        newMarginTracker(options.Transport.IsReachable),
