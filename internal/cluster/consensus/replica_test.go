@@ -6,13 +6,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -278,16 +276,31 @@ func TestLightlyLoadedFollowerWaitsForOneFlushOnly(t *testing.T) {
 	})
 }
 
-func TestLeaderWithoutOwnRequestsIsPacedForBusyFollowers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for _, isFollowerLight := range []bool{true, false} {
-			o := newOutbox(nil, nil)
-			for range requestMeterBurst {
-				o.noteRequest(&raftpb.Message{}, isFollowerLight)
+func TestLeaderWithoutOwnRequestsWorksInRoundsForBusyFollowers(t *testing.T) {
+	runClusterTest(t, 12, 12, nil, func(t *testing.T, c *testCluster) {
+		const roundInterval, roundCount, maxDelay = 20 * time.Millisecond, 25, 2 * time.Millisecond
+		leader, followers := c.findRoles()
+		var requests sync.WaitGroup
+		var envelopeCount float64
+		for round := -2 * roundCount; round < roundCount; round++ {
+			if round == 0 {
+				envelopeCount = -testutil.ToFloat64(c.nodes[leader].metrics.sentEnvelopes)
 			}
-			if o.isLightlyLoaded() != isFollowerLight {
-				t.Errorf("isLightlyLoaded is %t on the leader, expected %t", !isFollowerLight, isFollowerLight)
+			for _, follower := range followers {
+				// A request waits for the follower's flush and for the leader's, and then takes three hops.
+				replica, timeout := c.nodes[follower].Replica, roundInterval*(100+leaderOffsetPercent)/100+3*maxDelay
+				if round < 0 {
+					timeout = time.Second
+				}
+				requests.Go(func() { require.NoError(t, c.tryWrite(replica, timeout)) })
+				requests.Go(func() { require.NoError(t, replica.WaitForRead(c.newContext(timeout))) })
+				time.Sleep(roundInterval / time.Duration(len(followers)))
 			}
+		}
+		envelopeCount += testutil.ToFloat64(c.nodes[leader].metrics.sentEnvelopes)
+		requests.Wait()
+		if limit := float64(2 * len(followers) * (roundCount + 1)); envelopeCount > limit {
+			t.Errorf("the leader sent %v envelopes in %d rounds, expected at most %v", envelopeCount, roundCount, limit)
 		}
 	})
 }

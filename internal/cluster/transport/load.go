@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	heavyBytesPerSecond = 20 << 20
+	// heavyBytesPerSecond is half of a link of 1 Gbit/s. The epochs' transfers take much of the rest.
+	heavyBytesPerSecond = 64 << 20
 	loadTimeConstant    = 500 * time.Millisecond
 )
 
@@ -37,7 +38,7 @@ func (t *Transport) RecordClientBytes(byteCount int) {
 }
 
 // IsHeavilyLoaded reports whether the node's replies to clients and its Bulk requests exceed heavyBytesPerSecond.
-// Senders then save bytes and packets at the cost of latency. See journal/payload-coding.md.
+// Senders then save bytes at the cost of CPU time and of spare storage nodes. See journal/flush-interval.md.
 func (t *Transport) IsHeavilyLoaded() bool {
 	return t.load.GetRate() > heavyBytesPerSecond
 }

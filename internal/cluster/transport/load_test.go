@@ -9,7 +9,7 @@ import (
 )
 
 func TestLoadFollowsClientAndBulkBytesButNotBackgroundBytes(t *testing.T) {
-	const interval, bodyBytes = 50 * time.Millisecond, 640 << 10 // 12.5 MiB/s
+	const interval, bodyBytes = 50 * time.Millisecond, 2 << 20 // 40 MiB/s
 	runWithPair(t, func(t *testing.T, _ *memnet.Network, first, _ *transport.Transport) {
 		ticker := time.NewTicker(interval)
 		defer ticker.Stop()

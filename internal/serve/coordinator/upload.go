@@ -160,9 +160,9 @@ func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadReques
 			return ledger.Verdict{}, err
 		}
 	}
-	// A packed body shrinks by a quarter. The other encodings would shrink too little for the CPU time.
+	// A packed body shrinks by a quarter, and the others by less. That takes more CPU time than it saves, so it is only for the link.
 	update, payload := upload.update, request.Body
-	if upload.isPacked {
+	if upload.isPacked && c.Transport.IsHeavilyLoaded() {
 		payload = c.Epochs.CompressBody(payload)
 	}
 	for {

@@ -64,6 +64,7 @@ func TestPackedUpdateIsSentCompressedAndAppliedWithoutItsIngress(t *testing.T) {
 	runWithMeteredCluster(t, func(c *meteredCluster) {
 		request := c.prepareUpload(1, 0, 0)
 		request.Body = drawPackedBody(0)
+		c.getCoordinator(1).Transport.RecordClientBytes(1 << 30)
 		group := c.sendUpload(1, request).Group
 		// Each of the two other nodes gets a whole copy.
 		if sentBytes := c.countMethodBytes("payload.store") / 2; sentBytes == 0 || sentBytes >= len(request.Body) {

@@ -44,7 +44,7 @@ func runWithOptions(t *testing.T, nodeCount uint64, options Options, test func(t
 func runUnderHeavyLoad(t *testing.T, nodeCount uint64, test func(t *testing.T, c *testCluster)) {
 	runWithOptions(t, nodeCount, Options{}, func(t *testing.T, c *testCluster) {
 		for _, id := range c.Voters {
-			c.Nodes[id].Store.sender.isHeavilyLoaded = func() bool { return true }
+			c.Nodes[id].Store.isLightlyLoaded = func() bool { return false }
 		}
 		test(t, c)
 	})
@@ -191,40 +191,71 @@ func TestLightLoadDoesNotWaitForTwoSlowStorageNodes(t *testing.T) {
 	})
 }
 
-func TestOnlyHeavyLoadBatchesSparsePayloads(t *testing.T) {
-	const payloadCount = 100
-	for _, isHeavy := range []bool{false, true} {
+// countSyncs has every node replicate concurrentCount payloads in each interval, with its own phase.
+// It returns the payloads and the syncs of node 1 after the load was measured.
+func (c *testCluster) countSyncs(interval time.Duration, concurrentCount int) (payloadCount, syncCount int64) {
+	var payloads, syncs atomic.Int64
+	c.Nodes[1].Disk.SetFault(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			syncs.Add(1)
+		}
+		return nil
+	})
+	var uploads errgroup.Group
+	const warmUp, duration = 1500 * time.Millisecond, time.Second
+	for index, startTime := 0, time.Now(); time.Since(startTime) < warmUp+duration; index++ {
+		if time.Since(startTime) < warmUp {
+			payloadCount, syncCount = -payloads.Load(), -syncs.Load()
+		}
+		for number := range concurrentCount {
+			key := Key{Stamp: 1, Attempt: [16]byte{byte(number), byte(index), byte(index >> 8)}}
+			store := c.Nodes[c.Voters[index%len(c.Voters)]].Store
+			payloads.Add(1)
+			uploads.Go(func() error { return store.Replicate(c.t.Context(), key, generatePayload(index), c.Voters) })
+		}
+		time.Sleep(interval / time.Duration(len(c.Voters)))
+	}
+	require.NoError(c.t, uploads.Wait())
+	return payloadCount + payloads.Load(), syncCount + syncs.Load()
+}
+
+func TestLoadedClusterSyncsOnceInEachFlushIntervalAndLightOneAtOnce(t *testing.T) {
+	for interval, expected := range map[time.Duration][2]int64{25 * time.Millisecond: {25, 27}, 480 * time.Millisecond: {20, 50}} {
 		runWithOptions(t, 12, Options{}, func(t *testing.T, c *testCluster) {
-			var syncCount atomic.Int64
-			c.Nodes[1].Disk.SetFault(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpFileSyncData {
-					syncCount.Add(1)
-				}
-				return nil
-			})
-			var uploads errgroup.Group
-			for index := range payloadCount {
-				if isHeavy {
-					c.Nodes[1].Transport.RecordClientBytes(100 << 20)
-				}
-				uploads.Go(func() error {
-					return c.Nodes[1].Store.Replicate(t.Context(), Key{Stamp: 1, Attempt: [16]byte{byte(index)}}, generatePayload(index), c.Voters)
-				})
-				time.Sleep(10 * time.Millisecond)
-			}
-			require.NoError(t, uploads.Wait())
-			if count := syncCount.Load(); isHeavy && count > payloadCount*2/3 || !isHeavy && count < payloadCount {
-				t.Fatalf("with isHeavy %t, %d payloads took %d syncs", isHeavy, payloadCount, count)
+			c.Network.SetDelay(500*time.Microsecond, 2*time.Millisecond)
+			payloadCount, syncCount := c.countSyncs(interval, 2)
+			isBatching := c.Nodes[1].Transport.GetFlushInterval() > 0
+			if syncCount < expected[0] || syncCount > expected[1] || isBatching != (payloadCount > 100) {
+				t.Fatalf("%d payloads took %d syncs, expected %v, and isBatching is %t", payloadCount, syncCount, expected, isBatching)
 			}
 		})
 	}
+}
+
+func TestHeavilyLoadedIngressOfDegradedClusterUsesEveryReachableVoter(t *testing.T) {
+	runWithOptions(t, 12, Options{}, func(t *testing.T, c *testCluster) {
+		for downCount, expected := range []int{5, 4, 3, 4, 3} {
+			c.Nodes[1].Transport.RecordClientBytes(1 << 30)
+			if c.replicatePayloads(1, 1); c.getDataShardCount() != expected {
+				t.Fatalf("with %d nodes down the data shard count is %d, expected %d", downCount, c.getDataShardCount(), expected)
+			}
+			if downCount < 4 {
+				c.CrashNodes(uint64(12 - downCount))
+			}
+		}
+		delaySyncs(c.Nodes[2].Disk, 500*time.Millisecond)
+		if c.replicatePayloads(1, 1); c.getDataShardCount() != 2 {
+			t.Fatalf("with a slow storage node the data shard count is %d, expected 2", c.getDataShardCount())
+		}
+		c.expectSurvivalOfLosses(5)
+	})
 }
 
 func TestLaggingStorageNodeIsHedgedAtOnceUntilItRecovers(t *testing.T) {
 	const slowNode, leader = 5, 12
 	runWithOptions(t, 12, Options{GetLeader: func() uint64 { return leader }}, func(t *testing.T, c *testCluster) {
 		sender := c.Nodes[1].Store.sender
-		sender.isHeavilyLoaded = func() bool { return true }
+		c.Nodes[1].Store.isLightlyLoaded = func() bool { return false }
 		for _, syncDelay := range []time.Duration{50 * time.Millisecond, 0} {
 			delaySyncs(c.Nodes[slowNode].Disk, syncDelay)
 			time.Sleep(100 * time.Millisecond) // A sync with the previous delay may be in progress.
@@ -485,8 +516,20 @@ func TestReadStopsOnVisitorErrorAndCancellation(t *testing.T) {
 	})
 }
 
+func TestRebuiltPayloadEvictsOnlyRebuiltOnes(t *testing.T) {
+	c := newCache(100 * rebuiltCacheDivisor)
+	c.addPayload(Key{}, make([]byte, 100*(rebuiltCacheDivisor-1)))
+	c.rebuilt.Add(Key{Stamp: 1}, make([]byte, 100))
+	c.rebuilt.Add(Key{Stamp: 2}, make([]byte, 100))
+	for stamp, expected := range []bool{true, false, true} {
+		if _, exists := c.getPayload(Key{Stamp: uint64(stamp)}); exists != expected {
+			t.Errorf("presence of stamp %d is %t", stamp, exists)
+		}
+	}
+}
+
 func TestCacheRespectsItsLimit(t *testing.T) {
-	c := newCache(250)
+	c := newCache(300)
 	for stamp := range uint64(4) {
 		if stamp == 3 {
 			c.dropPayloads(func(key Key) bool { return key.Stamp == 0 })

@@ -20,14 +20,15 @@ type rule struct {
 	majority int
 	// toleratedLossCount storage nodes can be lost, and k shards remain.
 	toleratedLossCount int
+	isDegraded         bool
 }
 
 func newRule(voterCount, reachableCount int) rule {
 	majority := voterCount/2 + 1
 	if degradedDivisor*(voterCount-reachableCount) >= voterCount {
-		return rule{majority, voterCount - majority}
+		return rule{majority, voterCount - majority, true}
 	}
-	return rule{majority, majority - 1}
+	return rule{majority, majority - 1, false}
 }
 
 // countStorageNodes returns the number of voters that must each sync a different shard.

@@ -48,6 +48,9 @@ type Request struct {
 	// MaxDataShardCount is from 1, which means whole copies, to erasure.MaxDataShards.
 	MaxDataShardCount int
 	Fanout            Fanout
+	// OmitsSpare lets a degraded cluster use every reachable voter. With 8 of 12 that stores 2.7 copies instead of 3.5,
+	// but a slow storage node then costs a new encoding.
+	OmitsSpare bool
 	// StartTransfer encodes the data with the code of round.
 	StartTransfer func(round *Round) (Transfer, error)
 }
@@ -131,7 +134,11 @@ func (w *write) allowExtraBytes(size int) bool {
 
 // chooseDataShardCount returns as many data shards as the state of the voters allows, up to limit.
 func (w *write) chooseDataShardCount(rule rule, ranking placement.Ranking, limit int) int {
-	forReachable := min(limit, rule.countDataShards(ranking.ReachableCount-spareNodeCount-ranking.ReachableCount/nodesPerSurplusRequest))
+	storageNodeCount := ranking.ReachableCount - ranking.ReachableCount/nodesPerSurplusRequest
+	if !w.request.OmitsSpare || !rule.isDegraded {
+		storageNodeCount -= spareNodeCount
+	}
+	forReachable := min(limit, rule.countDataShards(storageNodeCount))
 	forHealthy := rule.countDataShards(ranking.HealthyCount)
 	extraBytes := w.computeRoundBytes(forHealthy, rule.countStorageNodes(forHealthy)) - w.computeRoundBytes(forReachable, rule.countStorageNodes(forReachable))
 	// The bytes of a later round are either accounted for by handleTimeout, or required by failures.

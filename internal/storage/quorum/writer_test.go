@@ -13,6 +13,7 @@ import (
 // A fakeCluster has the voters 0 to voterCount - 1, of which the first reachableCount acknowledge at once.
 type fakeCluster struct {
 	voterCount, reachableCount int
+	omitsSpare                 bool
 	// The remaining fields describe the round that succeeded. storageNodeMask has the
 	// shard indexes of only those acknowledgments that Write had counted when it returned.
 	askedCount      int
@@ -56,7 +57,7 @@ func (t *fakeTransfer) Close(isDurable bool) {
 }
 
 func (c *fakeCluster) writeData(t *testing.T, fanout Fanout, maxDataShardCount int) (Result, error) {
-	request := Request{DataBytes: 1000, MaxDataShardCount: maxDataShardCount, Fanout: fanout}
+	request := Request{DataBytes: 1000, MaxDataShardCount: maxDataShardCount, Fanout: fanout, OmitsSpare: c.omitsSpare}
 	for node := range uint64(c.voterCount) {
 		request.Voters = append(request.Voters, node)
 	}
@@ -100,7 +101,10 @@ func TestEveryWriteSurvivesEveryMinorityLoss(t *testing.T) {
 		for reachableCount := 1; reachableCount <= voterCount; reachableCount++ {
 			for _, fanout := range []Fanout{FanoutMinimal, FanoutRedundant, FanoutAll} {
 				for _, maxDataShardCount := range []int{1, 2, erasure.MaxDataShards} {
-					checkDurability(t, &fakeCluster{voterCount: voterCount, reachableCount: reachableCount}, fanout, maxDataShardCount)
+					for _, omitsSpare := range []bool{false, true} {
+						c := &fakeCluster{voterCount: voterCount, reachableCount: reachableCount, omitsSpare: omitsSpare}
+						checkDurability(t, c, fanout, maxDataShardCount)
+					}
 				}
 			}
 		}
