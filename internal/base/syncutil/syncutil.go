@@ -33,21 +33,3 @@ func Drain(channel <-chan struct{}) {
 	default:
 	}
 }
-
-// StartTicker returns a channel that is notified once in each interval, until stop is called. Unlike that of a time.Ticker,
-// its reader never runs an expired timer itself, which can crash the race detector of Go 1.26 under testing/synctest.
-func StartTicker(interval time.Duration) (_ <-chan struct{}, stop func()) {
-	ticks, stopped, ticker := make(chan struct{}, 1), make(chan struct{}), time.NewTicker(interval)
-	go func() {
-		defer ticker.Stop()
-		for {
-			select {
-			case <-ticker.C:
-				Notify(ticks)
-			case <-stopped:
-				return
-			}
-		}
-	}()
-	return ticks, func() { close(stopped) }
-}

@@ -176,6 +176,14 @@ func (l *leadership) tickRaft() {
 	}
 }
 
+// countIdleTicks returns the ticks for which the loop need not wake, which is at least 1.
+func (l *leadership) countIdleTicks() int {
+	if status := l.raft.BasicStatus(); status.RaftState != raft.StateFollower || status.Lead == raft.None {
+		return 1
+	}
+	return max(idleFollowerTicks-bits.TrailingZeros64(l.leaderContacts), 1)
+}
+
 // checkQuorumContact ends a leadership that has had no message from a majority for one
 // election timeout. Raft's CheckQuorum takes up to two, and if the leader can still
 // send, its heartbeats then delay the election by a third.

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus/restart"
 	"github.com/acfl/acfl/internal/cluster/consensus/store"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
@@ -97,17 +96,22 @@ func (s *session) runUntilStopped() error {
 }
 
 func (s *session) runLoop() (err error) {
-	ticks, stopTicker := syncutil.StartTicker(s.electionTimeout / electionTicks)
-	defer stopTicker()
+	clock := newTickClock(s.electionTimeout / electionTicks)
+	defer clock.timer.Stop()
+	handleDueTicks := func() {
+		for range clock.takeTicks() {
+			s.handleTick()
+		}
+	}
 	for err == nil {
 		select {
 		case <-s.ctx.Done():
 			return context.Cause(s.ctx)
 		case <-s.store.Failed():
 			return s.store.GetFailure()
-		case <-ticks:
-			s.handleTick()
+		case <-clock.wakeUps:
 		case envelope := <-s.inbox.envelopes:
+			handleDueTicks() // They precede the message, which restarts the election timeout.
 			s.inbox.stepEnvelope(envelope)
 		case next := <-s.proposals.submitted:
 			s.proposals.addProposal(next)
@@ -122,9 +126,11 @@ func (s *session) runLoop() (err error) {
 		case call := <-s.calls:
 			call()
 		}
+		handleDueTicks()
 		s.processReady()
 		s.scheduleFlush()
 		s.publishState()
+		clock.planWakeUp(s.leadership.countIdleTicks())
 	}
 	return err
 }
@@ -150,7 +156,7 @@ func (s *session) handleTick() {
 
 // processReady hands Raft's output to the outbox and the workers.
 func (s *session) processReady() {
-	if s.raft.HasReady() {
+	for s.raft.HasReady() {
 		s.dispatchReady(s.raft.Ready())
 	}
 	s.log.dispatchGroup()
@@ -166,7 +172,7 @@ func (s *session) dispatchReady(ready raft.Ready) {
 	for _, message := range ready.Messages {
 		switch message.GetTo() {
 		case raft.LocalAppendThread:
-			s.log.queue = append(s.log.queue, appendJob{message: message})
+			s.queueAppend(message)
 		case raft.LocalApplyThread:
 			s.applier.queue = append(s.applier.queue, message)
 		default:
@@ -175,6 +181,17 @@ func (s *session) dispatchReady(ready raft.Ready) {
 	}
 	for _, state := range ready.ReadStates {
 		s.reads.resolveReads(state)
+	}
+}
+
+// queueAppend spares the worker a message that changes only the commit index, as every second one of a loaded follower does.
+func (s *session) queueAppend(message *raftpb.Message) {
+	if s.log.isBusy || len(s.log.queue) > 0 || !s.store.AppendWithoutWrite(message) {
+		s.log.queue = append(s.log.queue, appendJob{message: message})
+		return
+	}
+	for _, response := range message.Responses {
+		s.routeMessage(response)
 	}
 }
 

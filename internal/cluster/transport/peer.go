@@ -79,7 +79,8 @@ func (t *Transport) newPeer(id uint64, address string) *peer {
 
 // monitorLiveness keeps the control lane connected and pings it until the peer is removed.
 func (p *peer) monitorLiveness() {
-	ticker := time.NewTicker(p.transport.tickInterval)
+	interval := p.transport.tickInterval
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	redial := p.redial
 	for tickCount := 0; ; {
@@ -97,12 +98,16 @@ func (p *peer) monitorLiveness() {
 			runtime.Gosched()
 			redial = p.redial
 			tickCount++
-			p.checkLiveness(tickCount%keepaliveTicks == 0)
+			// All nodes tick and ping at the same times of the wall clock, so that the messages share their wake-ups.
+			// The next tick is at least half an interval away.
+			delay := interval/2 + ComputeFlushDelay(interval, -interval/2)
+			ticker.Reset(delay)
+			p.checkLiveness(tickCount%keepaliveTicks == 0, time.Now().Add(delay+interval/2).UnixNano()/int64(interval)%2 == 0)
 		}
 	}
 }
 
-func (p *peer) checkLiveness(keepalive bool) {
+func (p *peer) checkLiveness(keepalive, isControlPingDue bool) {
 	silentTicks := p.silentTicks.Add(1)
 	if silentTicks == unreachableTicks && !p.hasState(peerDown) {
 		p.markDown(fmt.Errorf("no reply for %v", unreachableTicks*p.transport.tickInterval))
@@ -112,7 +117,8 @@ func (p *peer) checkLiveness(keepalive bool) {
 	defer p.mutex.Unlock()
 	for index, lane := range p.lanes {
 		if lane != nil && lane.isEstablished.Load() {
-			p.checkLane(lane, index == controlLane, keepalive || silentTicks >= suspectTicks)
+			isControl := index == controlLane
+			p.checkLane(lane, isControl, keepalive || silentTicks >= suspectTicks || isControl && isControlPingDue)
 		}
 	}
 }
@@ -124,7 +130,7 @@ func (p *peer) checkLane(lane *outbound, isControl, isPingDue bool) {
 		err := fmt.Errorf("no reply on the connection for %v", time.Duration(silentTicks)*p.transport.tickInterval)
 		p.transport.logRateLimited("replacing a hung peer connection", "peer", p.id, "is_control", isControl, "error", err)
 		lane.fail(err)
-	case isPingDue || isControl && silentTicks > 1:
+	case isPingDue || isControl && silentTicks >= suspectTicks:
 		lane.tryEnqueueFrame(p.transport.encodePing())
 	}
 }

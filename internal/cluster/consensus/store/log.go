@@ -96,6 +96,16 @@ func (s *Store) Append(messages []*raftpb.Message) error {
 	return err
 }
 
+// AppendWithoutWrite is Append for a message that needs no write. For any other it does nothing, and returns false.
+func (s *Store) AppendWithoutWrite(message *raftpb.Message) bool {
+	isSameVote := message.Term == nil || message.GetTerm() == s.hardState.GetTerm() && message.GetVote() == s.hardState.GetVote()
+	if len(message.Entries) > 0 || !isSameVote || s.GetFailure() != nil {
+		return false
+	}
+	s.updateHardState(message)
+	return true
+}
+
 func (s *Store) updateHardState(message *raftpb.Message) {
 	if message.Term != nil {
 		s.hardState = &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
