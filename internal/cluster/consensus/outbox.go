@@ -42,6 +42,8 @@ type outbox struct {
 	limiter     *rate.Limiter
 	timer       *time.Timer
 	isScheduled bool
+	// needsFlush is set while a queued message may not wait for a flush that another one causes.
+	needsFlush bool
 
 	proposers map[uint64]*proposer // on the leader, by Raft ID
 	// acknowledgedIndex is that of the latest MsgAppResp.
@@ -106,32 +108,61 @@ func (o *outbox) addMessage(message *raftpb.Message) {
 	raftID := message.GetTo()
 	queue := slices.DeleteFunc(o.queues[raftID], func(older *raftpb.Message) bool { return isSuperseded(older, message) })
 	o.queues[raftID] = append(queue, message)
-	if o.recordUrgency(message) && !slices.Contains(o.urgent, raftID) {
-		o.urgent = append(o.urgent, raftID)
+	switch o.classifyMessage(message) {
+	case urgentMessage:
+		if !slices.Contains(o.urgent, raftID) {
+			o.urgent = append(o.urgent, raftID)
+		}
+	case batchedMessage:
+		o.needsFlush = true
+	case deferrableMessage:
+		o.needsFlush = o.needsFlush || o.options.Transport.GetFlushInterval() == 0
 	}
 }
 
-// recordUrgency reports whether message is urgent, given the earlier messages.
-func (o *outbox) recordUrgency(message *raftpb.Message) bool {
+// A messageClass says when a message is sent.
+type messageClass int
+
+const (
+	// urgentMessage does not wait for a flush.
+	urgentMessage messageClass = iota
+	// batchedMessage schedules a flush.
+	batchedMessage
+	// deferrableMessage has no request waiting for it. Under load it waits for another message, at most for a heartbeat.
+	deferrableMessage
+)
+
+// classifyMessage also records the indexes that message acknowledges or commits.
+func (o *outbox) classifyMessage(message *raftpb.Message) messageClass {
 	switch message.GetType() {
-	case raftpb.MsgProp, raftpb.MsgReadIndex:
-		return false
-	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		peer := o.proposers[message.GetTo()]
-		if peer == nil {
-			return false
+	case raftpb.MsgProp, raftpb.MsgReadIndex, raftpb.MsgHeartbeat:
+		return batchedMessage
+	case raftpb.MsgApp:
+		switch {
+		case o.proposers[message.GetTo()].recordCommit(message.GetCommit()):
+			return urgentMessage
+		case len(message.Entries) > 0:
+			return batchedMessage
 		}
-		committedCount, _ := slices.BinarySearch(peer.awaitedIndexes, message.GetCommit()+1)
-		peer.awaitedIndexes = peer.awaitedIndexes[committedCount:]
-		return committedCount > 0
+		return deferrableMessage
 	case raftpb.MsgAppResp:
 		// Raft also answers a MsgApp that carries only a commit index.
-		previousIndex := o.acknowledgedIndex
+		if !message.GetReject() && message.GetIndex() == o.acknowledgedIndex {
+			return deferrableMessage
+		}
 		o.acknowledgedIndex = message.GetIndex()
-		return message.GetReject() || o.acknowledgedIndex != previousIndex
-	default:
-		return true
 	}
+	return urgentMessage
+}
+
+// recordCommit reports whether the follower, which may be nil, waited for an index through commitIndex.
+func (p *proposer) recordCommit(commitIndex uint64) (wasAwaited bool) {
+	if p == nil {
+		return false
+	}
+	committedCount, _ := slices.BinarySearch(p.awaitedIndexes, commitIndex+1)
+	p.awaitedIndexes = p.awaitedIndexes[committedCount:]
+	return committedCount > 0
 }
 
 func isSuperseded(older, newer *raftpb.Message) bool {
@@ -162,7 +193,7 @@ func (o *outbox) sendAll() {
 	for raftID := range o.queues {
 		o.sendQueue(raftID)
 	}
-	o.urgent = o.urgent[:0]
+	o.urgent, o.needsFlush = o.urgent[:0], false
 }
 
 func (o *outbox) sendQueue(raftID uint64) {

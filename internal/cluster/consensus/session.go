@@ -215,7 +215,8 @@ func (s *session) scheduleFlush() {
 		s.outbox.sendUrgent()
 	}
 	hasRequests := len(s.proposals.unsent) > 0 || len(s.proposals.forwarded) > 0 || s.reads.needsRequest
-	if s.outbox.isScheduled || (len(s.outbox.queues) == 0 && (!hasRequests || !s.hasLeader())) {
+	hasMessages := s.outbox.needsFlush || len(s.outbox.urgent) > 0
+	if s.outbox.isScheduled || (!hasMessages && (!hasRequests || !s.hasLeader())) {
 		return
 	}
 	if delay := s.outbox.reserveFlush(); delay > 0 {
