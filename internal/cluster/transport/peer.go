@@ -27,6 +27,8 @@ const (
 	// Silence is counted in ticks, not in elapsed time: a ticker drops ticks while
 	// this process is paused or starved, so a local stall does not count against peers.
 	ticksPerElectionTimeout = 6
+	// The control lane is pinged less often while any lane has replies in each tick.
+	idlePingTicks, busyPingTicks = 2, 4
 	// After suspectTicks every lane is pinged, so that a retransmission timeout
 	// on one connection does not make the peer unreachable.
 	suspectTicks     = 3
@@ -102,12 +104,13 @@ func (p *peer) monitorLiveness() {
 			// The next tick is at least half an interval away.
 			delay := interval/2 + ComputeFlushDelay(interval, -interval/2)
 			ticker.Reset(delay)
-			p.checkLiveness(tickCount%keepaliveTicks == 0, time.Now().Add(delay+interval/2).UnixNano()/int64(interval)%2 == 0)
+			p.checkLiveness(tickCount%keepaliveTicks == 0, time.Now().Add(delay+interval/2).UnixNano()/int64(interval))
 		}
 	}
 }
 
-func (p *peer) checkLiveness(keepalive, isControlPingDue bool) {
+// checkLiveness takes the number of the tick on the wall clock.
+func (p *peer) checkLiveness(keepalive bool, tickNumber int64) {
 	silentTicks := p.silentTicks.Add(1)
 	if silentTicks == unreachableTicks && !p.hasState(peerDown) {
 		p.markDown(fmt.Errorf("no reply for %v", unreachableTicks*p.transport.tickInterval))
@@ -115,6 +118,7 @@ func (p *peer) checkLiveness(keepalive, isControlPingDue bool) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	isControlPingDue := tickNumber%busyPingTicks == 0 || tickNumber%idlePingTicks == 0 && silentTicks > 1
 	for index, lane := range p.lanes {
 		if lane != nil && lane.isEstablished.Load() {
 			isControl := index == controlLane
@@ -130,7 +134,7 @@ func (p *peer) checkLane(lane *outbound, isControl, isPingDue bool) {
 		err := fmt.Errorf("no reply on the connection for %v", time.Duration(silentTicks)*p.transport.tickInterval)
 		p.transport.logRateLimited("replacing a hung peer connection", "peer", p.id, "is_control", isControl, "error", err)
 		lane.fail(err)
-	case isPingDue || isControl && silentTicks >= suspectTicks:
+	case isPingDue || isControl && silentTicks > busyPingTicks:
 		lane.tryEnqueueFrame(p.transport.encodePing())
 	}
 }

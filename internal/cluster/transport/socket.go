@@ -16,7 +16,8 @@ const (
 	bulkBufferBytes    = 256 << 10
 	// idleTicks frees a connection whose remote end vanished without a reset.
 	// A live dialer pings each of its connections far more often.
-	idleTicks = 150
+	idleTicks            = 150
+	deadlineSlackDivisor = 16
 )
 
 // A socket buffers a connection below TLS. crypto/tls makes one system call
@@ -26,8 +27,9 @@ type socket struct {
 	// stream carries the plaintext: the socket itself, or TLS on top of it.
 	stream io.ReadWriter
 	// onRead, if set, is called whenever bytes arrive, even part of a frame.
-	onRead      func()
-	idleTimeout time.Duration
+	onRead       func()
+	idleTimeout  time.Duration
+	readDeadline time.Time
 
 	// Both buffers are nil during the handshake.
 	reader *bufio.Reader
@@ -69,8 +71,12 @@ type readerFunc func([]byte) (int, error)
 func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
 
 func (s *socket) readUnbuffered(buffer []byte) (int, error) {
-	if err := s.SetReadDeadline(time.Now().Add(s.idleTimeout)); err != nil {
-		return 0, err
+	// Moving the deadline for each read would cost a tenth of the read.
+	if now := time.Now(); s.readDeadline.Sub(now) < s.idleTimeout {
+		s.readDeadline = now.Add(s.idleTimeout + s.idleTimeout/deadlineSlackDivisor)
+		if err := s.SetReadDeadline(s.readDeadline); err != nil {
+			return 0, err
+		}
 	}
 	count, err := s.Conn.Read(buffer)
 	if count > 0 && s.onRead != nil {
