@@ -103,7 +103,7 @@ func (r *tableReplica) generateClient() *ledgerpb.Client {
 	}
 }
 
-// newTableReplica installs the clients as a snapshot.
+// newTableReplica installs the clients as a snapshot, in a namespace of their own as a restore does.
 func newTableReplica(b *testing.B) *tableReplica {
 	s, _, err := store.Open(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler))
 	require.NoError(b, err)
@@ -116,7 +116,7 @@ func newTableReplica(b *testing.B) *tableReplica {
 	var page []byte
 	for index := range *tableClientCount {
 		value, err := proto.Marshal(r.generateClient())
-		page = protowire.AppendBytes(protowire.AppendBytes(page, append([]byte("c\x00\x00\x00\x00"), formatClientKey(index)...)), value)
+		page = protowire.AppendBytes(protowire.AppendBytes(page, append([]byte("c\x00\x00\x00\x01"), formatClientKey(index)...)), value)
 		if err == nil && (len(page) >= 1<<20 || index+1 == *tableClientCount) {
 			err, page = staging.AddPage(page), page[:0]
 		}
@@ -124,7 +124,7 @@ func newTableReplica(b *testing.B) *tableReplica {
 	}
 	require.NoError(b, s.Install(staging, &raftpb.Message{}, r.applied, &wire.Membership{}))
 	r.applyCommands(&ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: &ledgerpb.CreateTask{
-		Task:     &ledgerpb.Task{Id: "task"},
+		Task:     &ledgerpb.Task{Id: "task", Namespace: 1},
 		Catalog:  &ledgerpb.Catalog{Seeds: []*ledgerpb.Seed{{Id: 1}}, NextSeedId: 2},
 		Counters: ledger.Counters{Accepted: *tableClientCount, Clients: *tableClientCount}.Encode(),
 	}}})

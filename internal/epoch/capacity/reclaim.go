@@ -18,10 +18,11 @@ import (
 // The request is the caller's settled stamp. The reply is empty unless the node's is higher.
 var methodGetLiveSet = transport.Method{Name: "capacity.v1.GetLiveSet", Bulk: true}
 
-// collectByPeers collects garbage by the peers' ledgers while this node's cannot follow the leader, because a link is cut or the
-// disk is full. It may still receive payloads and blobs then. A view that any replica has applied is as safe a fence as a local one.
+// collectByPeers collects garbage by the peers' ledgers while this node's cannot follow the leader, because a link is cut, the disk
+// is full or it awaits a snapshot. It may still receive payloads and blobs then.
+// A view that any replica has applied is as safe a fence as a local one.
 func (m *Monitor) collectByPeers(ctx context.Context) {
-	if health := m.Ledger.Replica.GetHealth(); health.State == consensus.StateServing && health.LeaderID != 0 {
+	if health := m.Ledger.Replica.GetHealth(); health.State == consensus.StateServing && health.LeaderID != 0 && !health.IsLagging {
 		return
 	}
 	view := m.Ledger.GetView()

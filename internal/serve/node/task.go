@@ -58,6 +58,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 	payloads, err := payload.Open(payload.Options{
 		FS: o.FS, Directory: o.getPath(payloadDirectory), NodeID: o.NodeID, WholeCopies: o.WholeCopies,
 		Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
+		CacheBytes:       o.getMemoryShareBytes(),
 		GetReservedBytes: reserve.ReserveForPayloads,
 		GetLeader:        func() uint64 { return n.ledger.Replica.GetHealth().LeaderID },
 	})

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// MaxPayloadBytes is the limit on one payload.
-	MaxPayloadBytes = 128 << 20
+	// MaxPayloadBytes is the limit on one payload. It exceeds the F32 update of the largest model, which has 128 MiB of deltas.
+	MaxPayloadBytes = 192 << 20
 
 	// Under light load the link has bandwidth to spare for quorum.FanoutRedundant. That would only
 	// delay a payload above maxLightPayloadBytes, whose time is spent on the link. See journal/tail-latency.md.
