@@ -39,7 +39,7 @@ func TestArrivalsFollowTheirRatesOrTheInvitations(t *testing.T) {
 				case !strings.HasSuffix(r.URL.Path, "/checkins"):
 				case r.Header.Get(api.HeaderInvitation) != "":
 					invitedCount.Add(1)
-				case r.ContentLength > 0:
+				case r.Header.Get(api.HeaderAsk) == "":
 				case askCount.Add(1)%10 == 0:
 					w.Header().Set(api.HeaderInvitation, "invitation")
 				default:

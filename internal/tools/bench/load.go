@@ -141,7 +141,7 @@ func (s *shard) runCheckIn(ctx context.Context, a *arrival) {
 	var signature []float32
 	participant, err := s.newClient(a.id)
 	if err == nil && s.Config.DeltaBits > 0 {
-		assignment, err = requestInvitation(downloadContext, participant, scope)
+		err = requestInvitation(downloadContext, participant, scope)
 	}
 	if err == nil && s.Config.IsPaced && !scope.isDeferred && !s.acceptInvitation(a) {
 		return
@@ -161,7 +161,9 @@ func (s *shard) runCheckIn(ctx context.Context, a *arrival) {
 	if a.times.downloaded = time.Now(); !scope.evaluationStart.IsZero() {
 		a.times.evaluationDuration = a.times.downloaded.Sub(scope.evaluationStart)
 	}
-	s.verifyAssignment(a, assignment)
+	if assignment != nil {
+		s.verifyAssignment(a, assignment)
+	}
 	if s.Config.KeepsBases && scope.baseName != "" {
 		a.state.baseName = unique.Make(scope.baseName)
 	}

@@ -49,10 +49,11 @@ func (s *shard) newClient(id string) (*client.Client, error) {
 }
 
 // requestInvitation sends the check-in without a signature that begins a round, and keeps its invitation or deferral in scope.
-func requestInvitation(ctx context.Context, participant *client.Client, scope *connectionScope) (*client.Assignment, error) {
+func requestInvitation(ctx context.Context, participant *client.Client, scope *connectionScope) error {
 	scope.isAsking = true
 	defer func() { scope.isAsking = false }()
-	return participant.CheckIn(ctx, nil)
+	_, err := participant.CheckIn(ctx, nil)
+	return err
 }
 
 // checkIn takes part in the release check unless evaluate is nil.

@@ -67,6 +67,7 @@ func (s *connectionScope) addCheckInHeaders(request *http.Request) *http.Request
 		request.Header.Set("Prefer", api.PreferMinimal)
 	}
 	if s.isAsking {
+		request.Header.Set(api.HeaderAsk, api.HeaderTrue)
 		request.Header.Set(api.HeaderDecide, api.HeaderTrue)
 		request.Header.Set(api.HeaderEvaluate, api.EvaluateOffer)
 	} else if s.invitation != "" {
@@ -113,6 +114,10 @@ func (t scopedTransport) RoundTrip(request *http.Request) (reply *http.Response,
 	}
 	if err == nil && isCheckIn && scope.isAsking {
 		scope.invitation, scope.isDeferred = reply.Header.Get(api.HeaderInvitation), reply.Header.Get(api.HeaderNextUpload) != ""
+		// Client.CheckIn requires these headers, which the reply to api.HeaderAsk lacks.
+		for _, name := range []string{api.HeaderVersion, api.HeaderLastSequence, api.HeaderSettingsVersion} {
+			reply.Header.Set(name, "0")
+		}
 	}
 	if err == nil {
 		scope.byteCounts.addCounts(Counts{SentBytes: uint64(request.ContentLength), ReceivedBytes: uint64(max(0, reply.ContentLength))})
