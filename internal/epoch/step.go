@@ -81,15 +81,6 @@ func (s *stepper) stepSeed(ctx context.Context, id uint64, sums engine.Sums) (*l
 	if err := catalog.CheckFinite(seed, group); err != nil {
 		return nil, err
 	}
-	// Both only save space and traffic. A blob that they cannot read stays as it is.
-	archived, err := s.batch.ArchiveFormerModels(ctx, s.state, id, group)
-	if err == nil {
-		group = archived
-	}
-	err = errors.Join(err, s.batch.DeriveServedModel(ctx, s.state.Groups[id], group))
-	if err != nil && s.mode == epochpb.StepMode_STEP_MODE_STRICT {
-		return nil, err
-	}
 	return s.encodeSeed(ctx, seed, group)
 }
 

@@ -7,9 +7,12 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/task"
+	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
+
+const oldVectorHeader = "vec\x01"
 
 // errLost means that every voter has answered, and that they cannot rebuild a blob.
 // A conversion must succeed all the same. If it keeps that blob's digest, a discard replaces it and counts the loss.
@@ -20,6 +23,8 @@ type blobStore interface {
 	readDefinition(ctx context.Context, record *ledgerpb.Task) (*task.Task, error)
 	readVector(ctx context.Context, digest []byte) ([]float32, error)
 	writeVector(ctx context.Context, values []float32) (digest []byte, _ error)
+	// writeOldVector gives values the digest that they had in earlier releases.
+	writeOldVector(ctx context.Context, values []float32) (digest []byte, _ error)
 }
 
 type clusterBlobs struct {
@@ -49,9 +54,14 @@ func (b clusterBlobs) confirmLoss(ctx context.Context, readError error) error {
 	return errLost
 }
 
-// writeVector stores only fragments, since the leader's disk need not hold a copy of every group's vectors.
 func (b clusterBlobs) writeVector(ctx context.Context, values []float32) ([]byte, error) {
 	var batch catalog.Batch
-	digest := batch.AddArchivedVector(values)
+	digest := batch.AddUncheckedVector(values)
+	return digest, b.store.Replicate(ctx, &batch, b.stamp, b.voters)
+}
+
+func (b clusterBlobs) writeOldVector(ctx context.Context, values []float32) ([]byte, error) {
+	var batch catalog.Batch
+	digest := batch.AddChunk(append([]byte(oldVectorHeader), tensor.AliasFloats(values)...))
 	return digest, b.store.Replicate(ctx, &batch, b.stamp, b.voters)
 }

@@ -48,6 +48,10 @@ func (b testBlobs) writeVector(_ context.Context, values []float32) ([]byte, err
 	return digest[:], nil
 }
 
+func (b testBlobs) writeOldVector(ctx context.Context, values []float32) ([]byte, error) {
+	return b.writeVector(ctx, values)
+}
+
 // addVector stores a vector of length values that begins with first.
 func (b testBlobs) addVector(length int, first ...float32) []byte {
 	return require.Value(b.writeVector(context.Background(), append(first, make([]float32, length-len(first))...)))

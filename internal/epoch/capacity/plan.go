@@ -7,8 +7,7 @@ import (
 	"sort"
 
 	"github.com/acfl/acfl/internal/learn/engine"
-	"github.com/acfl/acfl/internal/storage/catalog"
-	"github.com/acfl/acfl/internal/storage/quorum"
+	"github.com/acfl/acfl/internal/storage/blob"
 )
 
 const (
@@ -38,14 +37,8 @@ type Plan struct {
 // NewPlan returns the plan of a task with the layout, settings and privacy of state, while all voters run.
 func NewPlan(state *engine.State, definitionBytes int64, voterCount int, diskBytes int64) Plan {
 	footprint := state.GetFootprint()
-	dataShardCount, nodeCount := int64(quorum.CountDataShards(voterCount)), int64(max(voterCount, 1))
-	// The owner has a whole copy, and every other node a fragment.
-	ownedBytes := (footprint.OwnedBytes + (nodeCount-1)*footprint.OwnedBytes/dataShardCount) / nodeCount
-	formerBytes := footprint.FormerBytes
-	if catalog.CanArchiveModels(state.Layout, voterCount) {
-		formerBytes /= dataShardCount
-	}
-	return Plan{diskBytes, footprint, definitionBytes, footprint.DownloadableBytes + ownedBytes + formerBytes}
+	groupBytes := footprint.DownloadableBytes + footprint.OwnedBytes + footprint.FormerBytes
+	return Plan{diskBytes, footprint, definitionBytes, groupBytes / int64(blob.CountDataShards(voterCount))}
 }
 
 // CountNodeBytes returns the space that each node needs for groupCount groups.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/bytecache"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -130,7 +131,11 @@ func TestNodesWithFsyncsOverOneSecondStayReadyUnderLoad(t *testing.T) {
 	}
 }
 
-// Five nodes are the fewest whose owner reads a group's unreleased sum from its disk. That read makes the disk slow.
+func clearCache[Key comparable](cache *bytecache.Cache[Key]) {
+	cache.DeleteFunc(func(Key) bool { return true })
+}
+
+// An owner that has not cached a group's unreleased sum first reads its own fragment. That read makes the disk slow.
 func TestEpochDoesNotWaitForTheTimeoutOfAnOwnerWhoseDiskBecomesSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5)
@@ -156,6 +161,9 @@ func TestEpochDoesNotWaitForTheTimeoutOfAnOwnerWhoseDiskBecomesSlow(t *testing.T
 		c.flushEpoch(1)
 		receipt := c.contributeUpdate(1, 0, 1)
 		time.Sleep(startupDuration)
+		for _, node := range c.nodes {
+			clearCache(node.vectors)
+		}
 		isArmed.Store(true)
 		go func() { _, _ = c.getCoordinator(1).Flush(c.ctx, api.FlushRequest{}) }()
 		require.WaitUntil(t, time.Second, "the owner reads its disk", func() bool { return slowID.Load() != 0 })

@@ -25,7 +25,7 @@ func (c *testCluster) replaceDisks(ids ...uint64) {
 	}
 }
 
-// Five nodes are the fewest that store an unreleased working model as fragments.
+// Five nodes store an unreleased working model as fragments.
 func TestUnreleasedUpdateSurvivesTheReplacementOfEveryDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5)

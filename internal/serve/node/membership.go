@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
@@ -12,10 +11,7 @@ import (
 	"github.com/acfl/acfl/internal/storage/blob"
 )
 
-var (
-	methodEnsureBlobs = transport.Method{Name: "node.v1.EnsureBlobs"}
-	methodRecodeBlobs = transport.Method{Name: "node.v1.RecodeBlobs"}
-)
+var methodEnsureBlobs = transport.Method{Name: "node.v1.EnsureBlobs"}
 
 // prepareToVote waits for no data, so that no task can keep a voter from the others. repairAfterStart restores the data.
 func (n *Node) prepareToVote(ctx context.Context) error {
@@ -58,28 +54,10 @@ func (n *Node) prepareToReconfigure(ctx context.Context) error {
 }
 
 func (n *Node) ensureBlobMargin(ctx context.Context) error {
-	n.recodeBlobs(ctx)
 	if err := n.callMajority(ctx, methodEnsureBlobs); err != nil {
 		return fmt.Errorf("no majority holds every blob: %w", err)
 	}
 	return nil
-}
-
-// recodeBlobs asks every voter to meet blob.GoalSmallerCode. A failure costs only disk space,
-// so once a majority has succeeded, the others get a second and that time again.
-func (n *Node) recodeBlobs(ctx context.Context) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	startTime, successCount := time.Now(), 0
-	results, voterCount := n.callVoters(ctx, methodRecodeBlobs)
-	for range voterCount {
-		if <-results != nil {
-			continue
-		}
-		if successCount++; successCount == voterCount/2+1 {
-			time.AfterFunc(time.Second+time.Since(startTime), cancel)
-		}
-	}
 }
 
 // callVoters calls method on every voter in the background.
@@ -112,6 +90,6 @@ func (n *Node) callMajority(ctx context.Context, method transport.Method) error 
 	return fmt.Errorf("%s failed on %d of %d voters: %w", method.Name, len(errs), voterCount, errors.Join(errs...))
 }
 
-func (n *Node) newBlobHandler(goal blob.Goal) transport.Handler {
-	return func(ctx context.Context, _ uint64, _ []byte) ([]byte, error) { return nil, n.ensureBlobs(ctx, goal) }
+func (n *Node) handleEnsureBlobs(ctx context.Context, _ uint64, _ []byte) ([]byte, error) {
+	return nil, n.ensureBlobs(ctx, blob.GoalMargin)
 }

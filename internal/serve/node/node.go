@@ -128,6 +128,7 @@ type Node struct {
 	transport   *transport.Transport
 	disk        capacity.Disk
 	bases       *catalog.BaseCache
+	vectors     *blob.Cache
 	taskSet     coordinator.TaskSet
 	bodyMemory  *spool.Memory
 	defaultTask *runningTask
@@ -152,6 +153,7 @@ func Start(options Options) (*Node, error) {
 	options.setDefaults()
 	node := &Node{options: options, bases: catalog.NewBaseCache(), reconciling: semaphore.NewWeighted(1), deletedTaskNumbers: map[uint64]bool{}, repaired: make(chan struct{}), startTime: time.Now()}
 	node.bodyMemory = spool.NewMemory(options.MaxBufferedBytes, ledger.MaxTaskCount, options.Registerer)
+	node.vectors = blob.NewCache(options.getMemoryShareBytes())
 	if err := node.startComponents(options); err != nil {
 		return nil, errors.Join(err, node.Close())
 	}
@@ -186,8 +188,7 @@ func (n *Node) startComponents(o Options) (err error) {
 	n.namedTasks.Store(&[]*runningTask{})
 	n.closers = append(n.closers, n.closeTasks)
 	o.Registerer.MustRegister(namedTaskCollector{n})
-	n.transport.Handle(methodEnsureBlobs, n.newBlobHandler(blob.GoalMargin))
-	n.transport.Handle(methodRecodeBlobs, n.newBlobHandler(blob.GoalSmallerCode))
+	n.transport.Handle(methodEnsureBlobs, n.handleEnsureBlobs)
 	n.transport.Handle(methodCheckServing, n.handleCheckServing)
 	n.transport.Handle(methodGetAuthRules, n.handleGetAuthRules)
 	n.transport.Handle(methodOpenTasks, n.handleOpenTasks)

@@ -81,7 +81,7 @@ func TestArchivedCheckpointSurvivesAMinorityLossAfterRemovalsOfLostMembers(t *te
 		group := c.releaseModel()
 		expected := c.readServedModel(group)
 		c.releaseModel()
-		checkpoint := c.archiveCheckpoints(group)[1]
+		checkpoint := c.listCheckpoints(group)[1]
 		for id := uint64(8); id > 3; id-- {
 			c.stopNode(id)
 			time.Sleep(startupDuration)

@@ -66,7 +66,6 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 		return nil, fmt.Errorf("open the payload store: %w", err)
 	}
 	t.closers = append(t.closers, payloads.Close)
-	isServing := func() bool { return n.ledger.Replica.GetHealth().State == consensus.StateServing }
 	blobs, err := blob.Open(blob.Options{
 		FS: o.FS, Directory: o.getPath(blobDirectory), NodeID: o.NodeID,
 		GetReservedBytes: func(int) int64 { return reserve.GetLedgerBytes() },
@@ -79,7 +78,10 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 			}
 			return payloads.CheckWritable()
 		},
-		IsServing: isServing, Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
+		GetGeneration: func() (uint64, bool) {
+			return t.ledger.GetView().Control.Generation, n.ledger.Replica.GetHealth().State == consensus.StateServing
+		},
+		Cache: n.vectors, Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the blob store: %w", err)
@@ -87,7 +89,6 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 	t.closers = append(t.closers, blobs.Close, peers.Close)
 
 	t.catalog = catalog.NewStore(t.ledger, blobs, payloads, n.bases, o.Logger)
-	blobs.HandleDerivations(t.catalog.DeriveBlob)
 	samples := sample.NewStore(o.FS, o.getPath(sampleDirectory))
 	if err := samples.Load(); err != nil {
 		o.Logger.Warn("discarding the reviewer's stored samples", "error", err)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -14,16 +13,22 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/storage/blob"
+	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-// meteredCluster has a task of largeParameterCount, and counts the bytes that its nodes exchange.
+// meteredCluster counts the bytes that its nodes exchange.
 type meteredCluster struct {
 	*testCluster
 	registries []*prometheus.Registry
 }
 
 func runWithMeteredCluster(t *testing.T, test func(*meteredCluster)) {
+	runWithMeteredModel(t, largeParameterCount, test)
+}
+
+func runWithMeteredModel(t *testing.T, parameterCount int, test func(*meteredCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &meteredCluster{testCluster: newCluster(t, testNodeCount)}
 		for id, options := range c.options {
@@ -33,7 +38,7 @@ func runWithMeteredCluster(t *testing.T, test func(*meteredCluster)) {
 		}
 		c.formatNodes()
 		c.startNodes()
-		spec := client.TaskSpec{Parameters: client.Parameters{"w": make([]float32, largeParameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
+		spec := client.TaskSpec{Parameters: client.Parameters{"w": make([]float32, parameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
 		var err error
 		c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, require.Value(client.EncodeTask(spec)), api.WithAudit)
 		require.NoError(t, err)
@@ -82,26 +87,35 @@ func TestPackedUpdateIsSentCompressedAndAppliedWithoutItsIngress(t *testing.T) {
 	})
 }
 
-func TestVotersComputeAWinningPointInsteadOfReceivingIt(t *testing.T) {
-	runWithMeteredCluster(t, func(c *meteredCluster) {
-		for index := range 5 {
-			c.sendUpload(1, api.UploadRequest{ClientID: formatEvaluatorID(index), Sequence: 1, Ticket: c.reportLosses(index).Ticket, ExampleCount: 1, Body: drawPackedBody(index)})
+func TestUnchangedChunkIsSentOnlyIfItIsLost(t *testing.T) {
+	// The header of the blob moves the last value into a second chunk.
+	const parameterCount = blob.ChunkBytes / 4
+	runWithMeteredModel(t, parameterCount, func(c *meteredCluster) {
+		for range 4 {
+			c.flushEpoch(1)
 		}
-		c.flushEpoch(1)
-		time.Sleep(10 * time.Second)
-		var before api.CheckInReply
-		for index := range 5 {
-			before = c.reportLosses(index)
+		store, view := c.getCoordinator(1).Catalog, c.getCoordinator(1).Ledger.GetView()
+		manifest := view.Catalog.Seeds[0].WorkingModel
+		values := slices.Clone(require.Value(store.ReadVector(c.ctx, manifest)))
+		values[parameterCount-1]++
+		measureWrite := func() int {
+			var batch catalog.Batch
+			digest, initialBytes := require.Value(batch.AddVector(values)), c.countMethodBytes("blob.store")
+			view := c.getCoordinator(1).Ledger.GetView()
+			require.NoError(c, store.Replicate(c.ctx, &batch, view.GetNextStamp(), view.Control.Voters))
+			clearCache(c.nodes[2].vectors)
+			actual := require.Value(c.getCoordinator(2).Catalog.ReadVector(c.ctx, digest))
+			require.True(c, slices.Equal(actual, values), "node 2 reads other values")
+			return c.countMethodBytes("blob.store") - initialBytes
 		}
-		initialBytes := c.countMethodBytes("blob.")
-		c.flushEpoch(1)
-		for index := range testNodeCount {
-			if bytes.Equal(c.checkInEvaluator(index).Body, before.Body) {
-				c.Errorf("node %d still serves the previous model", index+1)
-			}
+		sentBytes := measureWrite()
+		require.True(c, sentBytes < 1024, "a change of one value sent %d bytes", sentBytes)
+
+		others := blob.Subtract(catalog.ListDigests(view), []blob.Digest{blob.Digest(manifest)})
+		for id := uint64(2); id <= testNodeCount; id++ {
+			c.getCoordinator(id).Catalog.CollectGarbage(catalog.LiveSet{SettledStamp: view.GetSettledStamp(), Digests: others})
 		}
-		if sentBytes := c.countMethodBytes("blob.") - initialBytes; sentBytes >= 4*largeParameterCount {
-			c.Errorf("the nodes exchanged %d bytes of blobs, expected fewer than one model's %d", sentBytes, 4*largeParameterCount)
-		}
+		sentBytes = measureWrite()
+		require.True(c, sentBytes > blob.ChunkBytes, "a chunk that only the writer has was replicated with %d bytes", sentBytes)
 	})
 }

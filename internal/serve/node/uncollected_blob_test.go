@@ -16,7 +16,7 @@ func (c *testCluster) beginRestore(nodeID uint64, data []byte, storageNodes []ui
 	coordinator := c.getCoordinator(nodeID)
 	retention := require.Value(coordinator.Ledger.AddRetention(c.ctx, nodeID, false))
 	var batch catalog.Batch
-	batch.AddArchived(data)
+	batch.AddChunk(data)
 	require.NoError(c, coordinator.Catalog.Replicate(c.ctx, &batch, retention.Stamp, storageNodes))
 	synctest.Wait() // A majority can precede the local write.
 }
@@ -46,7 +46,7 @@ func TestFollowerThatIsCutFromTheLeaderCollectsReplacedBlobs(t *testing.T) {
 		c.network.Partition([]string{fmt.Sprint("host", leader)}, []string{fmt.Sprint("host", cut)})
 		// An owner stores a blob in this way, which no later catalog refers to.
 		var batch catalog.Batch
-		batch.AddArchived(make([]byte, blobBytes))
+		batch.AddChunk(make([]byte, blobBytes))
 		stamp := c.getCoordinator(owner).Ledger.GetView().GetNextStamp()
 		require.NoError(c, c.getCoordinator(owner).Catalog.Replicate(c.ctx, &batch, stamp, []uint64{owner, cut}))
 		synctest.Wait()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -19,7 +18,7 @@ func (c *testCluster) deleteLiveBlob(digest []byte) (restoreBlob func()) {
 	time.Sleep(time.Second)
 	store, view, batch := c.getCoordinator(1).Catalog, c.getCoordinator(1).Ledger.GetView(), &catalog.Batch{}
 	batch.Add(require.Value(store.ReadBlob(c.ctx, digest)))
-	otherDigests := slices.DeleteFunc(catalog.ListDigests(view), func(other blob.Digest) bool { return other == blob.Digest(digest) })
+	otherDigests := blob.Subtract(catalog.ListDigests(view), blob.Manifest(digest).AppendDigests(nil))
 	for id := range c.nodes {
 		c.getCoordinator(id).Catalog.CollectGarbage(catalog.LiveSet{Version: view.Catalog.Version, SettledStamp: view.GetSettledStamp(), Digests: otherDigests})
 	}
@@ -79,11 +78,8 @@ func TestUnreadableCheckpointFailsNoAttempt(t *testing.T) {
 			group = c.releaseModel()
 		}
 		c.collectGarbage()
-		getCheckpoints := func() []*ledgerpb.Checkpoint { return c.getCoordinator(1).Ledger.GetView().FindSeed(group).Checkpoints }
-		index := slices.IndexFunc(getCheckpoints()[1:], func(checkpoint *ledgerpb.Checkpoint) bool { return checkpoint.OriginalModel == nil }) + 1
-		require.True(c, index > 0, "every checkpoint is already archived")
-		c.deleteLiveBlob(getCheckpoints()[index].ServedModel)
-		for range 2 * engine.EpochsPerArchivedCheckpoint {
+		c.deleteLiveBlob(c.getCoordinator(1).Ledger.GetView().FindSeed(group).Checkpoints[1].ServedModel)
+		for range 32 {
 			startTime := time.Now()
 			c.flushEpoch(1)
 			require.True(c, time.Since(startTime) < 5*time.Second, "an epoch took %v of simulated time", time.Since(startTime))

@@ -64,9 +64,9 @@ func Restore(ctx context.Context, target Target, input io.Reader, now time.Time)
 		if entries := record.GetEntries(); entries != nil {
 			return importEntries(ctx, converter.ConvertEntries(entries))
 		}
-		// Once the task exists, each node fetches those blobs that it needs whole.
+		// Once the task exists, each node fetches those chunks that it needs whole.
 		var batch catalog.Batch
-		batch.AddArchived(record.GetBlob())
+		batch.AddChunk(record.GetBlob())
 		return store.Replicate(ctx, &batch, stamp, control.Voters)
 	})
 	if err != nil {

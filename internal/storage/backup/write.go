@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -78,7 +80,7 @@ func Write(ctx context.Context, replica *replicated.Ledger, retention *replicate
 	if err := writeHistory(ctx, writer, view, replica); err != nil {
 		return err
 	}
-	if err := writeBlobs(ctx, writer, store, view); err != nil {
+	if err := writeChunks(ctx, writer, store, view); err != nil {
 		return err
 	}
 	state := &ledgerpb.CreateTask{Task: view.Control.Task, Catalog: view.Catalog, Counters: counters.Encode()}
@@ -144,17 +146,27 @@ func writeHistory(ctx context.Context, writer *frameWriter, view *ledger.View, r
 	return errors.Join(err, samplesErr, w.flushEntries(), snapshot.Close())
 }
 
-func writeBlobs(ctx context.Context, writer *frameWriter, store *catalog.Store, view *ledger.View) error {
+// writeChunks reads a few chunks at a time, in the order of their digests.
+func writeChunks(ctx context.Context, writer *frameWriter, store *catalog.Store, view *ledger.View) error {
 	digests := catalog.ListDigests(view)
 	slices.SortFunc(digests, func(left, right blob.Digest) int { return bytes.Compare(left[:], right[:]) })
-	for _, digest := range slices.Compact(digests) {
-		data, err := store.ReadUncachedBlob(ctx, digest)
-		if err != nil {
+	for batch := range slices.Chunk(slices.Compact(digests), blob.ConcurrentChunkCount) {
+		chunks := make([][]byte, len(batch))
+		reads, ctx := errgroup.WithContext(ctx)
+		for index, digest := range batch {
+			reads.Go(func() (err error) {
+				chunks[index], err = store.StreamChunk(ctx, digest)
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
 			// The status of the reply is already sent, so only the stream can name the cause.
 			return errors.Join(err, writer.frames.WriteFailure(err))
 		}
-		if err := writer.writeRecord(&backuppb.Record{Kind: &backuppb.Record_Blob{Blob: data}}); err != nil {
-			return err
+		for _, chunk := range chunks {
+			if err := writer.writeRecord(&backuppb.Record{Kind: &backuppb.Record_Blob{Blob: chunk}}); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

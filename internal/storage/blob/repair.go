@@ -3,142 +3,265 @@ package blob
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/acfl/acfl/internal/base/syncutil"
-	"github.com/acfl/acfl/internal/storage/erasure"
 	"github.com/acfl/acfl/internal/storage/segment"
 )
 
-const (
-	maxConcurrentRepairs = 4
-	// repairBytesPerSecond keeps the nodes of a returning zone from saturating the links of those that carry its clients.
-	repairBytesPerSecond = 32 << 20
-	// A write uses a voter's position as its shard index, and a cluster has at most firstRepairIndex members.
-	firstRepairIndex = 64
-)
-
-// Goal selects what Ensure stores. A whole copy meets every goal.
+// Goal selects what Ensure stores. A copy meets every goal but GoalLargestCode.
 type Goal int
 
 const (
-	// GoalCopy requires the whole blob.
+	// GoalCopy requires the whole chunk.
 	GoalCopy Goal = iota
 	// GoalOwnShare requires as much as any write can have counted on this node.
 	GoalOwnShare
-	// GoalMargin requires the whole blob, unless it survives the loss of half the voters. If a majority
-	// meets this goal, the blob survives the loss of any minority after one change of the voters.
+	// GoalMargin requires a shard of a code that survives the loss of half the voters. If a majority
+	// meets this goal, the chunk survives the loss of any minority after one change of the voters.
 	GoalMargin
-	// GoalSmallerCode gives a blob without that margin a code of fewer data shards, which has the margin once
-	// every serving voter meets this goal. It promises nothing by itself, but spares GoalMargin the whole copies.
-	GoalSmallerCode
+	// GoalLargestCode is GoalOwnShare, and gives every voter its shard of the code of CountDataShards while all can store it.
+	GoalLargestCode
 )
 
 // A repair is one call of Ensure.
+//
+// Whichever node first finds that it lacks a shard reads the chunk, and sends their shards to all voters that lack them.
+// The nodes visit the chunks in random orders, so each chunk is read about once, however many nodes are empty.
+// Progress is on their disks alone, so an interrupted repair resumes.
 type repair struct {
 	*Store
-	stamp     uint64
-	voters    []uint64
-	goal      Goal
-	localKeys []segment.Key
-	inventory inventory
-	// peerCount is the number of voters that inventory covers.
-	peerCount int
+	view View
+	goal Goal
+	// maxChunkDuration is the share of each chunk in maxRepairDuration.
+	maxChunkDuration time.Duration
+
+	mutex sync.Mutex
+	// For the rest of the repair, silent voters are not asked, and refusing ones are sent nothing.
+	silent, refusing []uint64
 }
 
-// Ensure returns nil once what this node has synced of each of digests meets goal. It fetches the blobs of which it has too little,
-// or only corrupt records, and does no I/O for the others. A blob that cannot be found does not prevent the repair of the rest.
-func (s *Store) Ensure(ctx context.Context, stamp uint64, digests []Digest, voters []uint64, goal Goal) error {
-	digests = slices.DeleteFunc(slices.Clone(digests), func(d Digest) bool { return s.records.Retain(segment.Key(d), stamp) })
-	r := repair{Store: s, stamp: stamp, voters: voters, goal: GoalCopy}
-	isIndexShared := slices.ContainsFunc(s.listPeers(voters), func(peer uint64) bool { return computeRepairIndex(peer) == computeRepairIndex(s.nodeID) })
-	if goal != GoalCopy && len(digests) > 0 && !isIndexShared {
-		r.goal, r.localKeys = goal, s.listReadableKeys()
-		r.inventory, r.peerCount = s.fetchInventory(ctx, voters)
+// Ensure returns nil once what this node has synced of each of digests meets goal. It reads only the chunks of which it has
+// too little, or only corrupt records. A chunk that cannot be found does not prevent the repair of the rest.
+// A node that is no voter has no share, so it stores only for GoalCopy.
+func (s *Store) Ensure(ctx context.Context, view View, digests []Digest, goal Goal) error {
+	if goal != GoalCopy && !slices.Contains(view.Voters, s.nodeID) {
+		return nil
 	}
+	r := &repair{Store: s, view: view, goal: goal}
+	digests, err := r.selectDeficient(ctx, digests)
+	if err != nil || len(digests) == 0 {
+		return err
+	}
+	r.maxChunkDuration = maxRepairDuration / time.Duration(len(digests))
+	rand.Shuffle(len(digests), func(i, j int) { digests[i], digests[j] = digests[j], digests[i] })
 	var repairs errgroup.Group
-	repairs.SetLimit(maxConcurrentRepairs)
+	repairs.SetLimit(ConcurrentChunkCount)
 	for _, d := range digests {
-		repairs.Go(func() error { return r.repairBlob(ctx, d) })
+		repairs.Go(func() error { return r.repairChunk(ctx, d) })
 	}
 	return repairs.Wait()
 }
 
-// computeRepairIndex returns the index of the shards that node computes for itself. The index that it had in a write
-// is unknown once the voters have changed, and an unreachable node may have any of those.
-func computeRepairIndex(node uint64) int {
-	return firstRepairIndex + int(node%(erasure.MaxShards-firstRepairIndex))
+// selectDeficient returns the distinct digests that do not meet the goal.
+func (r *repair) selectDeficient(ctx context.Context, digests []Digest) (deficient []Digest, _ error) {
+	isUnproven, ownIndex := map[Digest]bool{}, assignShardIndexes(r.view.Voters)[r.nodeID]
+	isDegraded := slices.ContainsFunc(r.view.Voters, func(voter uint64) bool { return !r.transport.IsReachable(voter) })
+	for _, d := range digests {
+		meetsGoal := func(key segment.Key) bool {
+			k, index := parseRecordKey(d, key)
+			if r.goal != GoalLargestCode {
+				return k == 1
+			}
+			// GoalOwnShare has covered what the node lost before its start.
+			return isDegraded || k == CountDataShards(len(r.view.Voters)) && (k == 1 || index == ownIndex)
+		}
+		if !slices.ContainsFunc(r.records.retainChunk(d, r.view.SettledStamp), meetsGoal) {
+			isUnproven[d] = true
+		}
+	}
+	for batch := range slices.Chunk(slices.Collect(maps.Keys(isUnproven)), maxInventoryLength) {
+		listed, err := r.fetchHolders(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		for _, d := range batch {
+			if len(r.selectCodes(listed, listed.findHolders(d))) > 0 {
+				deficient = append(deficient, d)
+			}
+		}
+	}
+	return deficient, nil
 }
 
-func (r repair) repairBlob(ctx context.Context, d Digest) error {
-	missingCodes, needsCopy := r.listMissingCodes(d)
-	if len(missingCodes) == 0 && !needsCopy {
+// fetchHolders fails unless this node and a majority answer, since a few answers would call for needless copies.
+func (r *repair) fetchHolders(ctx context.Context, digests []Digest) (inventory, error) {
+	if r.goal == GoalCopy {
+		return inventory{}, nil
+	}
+	listed := r.fetchInventory(ctx, r.view, r.view.SettledStamp, r.excludeNodes(r.view.Voters, &r.silent), digests)
+	for node, err := range listed.failures {
+		if errors.Is(err, context.DeadlineExceeded) {
+			r.addNode(&r.silent, node)
+		}
+	}
+	if !slices.Contains(listed.nodes, r.nodeID) || len(listed.nodes) <= len(r.view.Voters)/2 {
+		return listed, fmt.Errorf("only the voters %v of %v list their blobs: %v", listed.nodes, r.view.Voters, listed.failures)
+	}
+	return listed, nil
+}
+
+func (r *repair) excludeNodes(nodes []uint64, excluded *[]uint64) []uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(nodes), func(node uint64) bool { return slices.Contains(*excluded, node) })
+}
+
+func (r *repair) addNode(nodes *[]uint64, node uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	*nodes = append(*nodes, node)
+}
+
+// selectCodes returns the codes whose missing shards are to be stored next, or nil once the goal is met.
+func (r *repair) selectCodes(listed inventory, h holders) []int {
+	isHeld := func(k int) bool { return slices.Contains(h.byCode[k], r.nodeID) }
+	writable := r.excludeNodes(listed.nodes, &r.refusing)
+	countPossibleHolders := func(k int) int { return len(h.byCode[k]) + len(h.selectLacking(k, writable)) }
+	largestCode := CountDataShards(h.voterCount)
+	canCompleteLargest := r.goal != GoalCopy && countPossibleHolders(largestCode) == h.voterCount
+	writtenCodes := h.listWrittenCodes(r.nodeID, listed.shardIndexes[r.nodeID])
+	if r.goal == GoalMargin {
+		writtenCodes = nil
+	}
+	missingCodes := slices.DeleteFunc(slices.Clone(writtenCodes), isHeld)
+	switch {
+	case r.goal == GoalLargestCode && canCompleteLargest && !isHeld(largestCode):
+		return []int{largestCode}
+	case isHeld(1), isHeld(h.findMarginCode()), writtenCodes != nil && len(missingCodes) == 0:
+		return nil
+	case canCompleteLargest:
+		return []int{largestCode}
+	}
+	for _, k := range h.listCodes() {
+		if k > 1 && h.isMargin(k, countPossibleHolders(k)) {
+			return []int{k}
+		}
+	}
+	if writtenCodes != nil {
+		return missingCodes
+	}
+	return []int{min(max(1, len(writable)-h.voterCount/2), largestCode)}
+}
+
+func (h holders) selectLacking(k int, nodes []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node uint64) bool { return slices.Contains(h.byCode[k], node) })
+}
+
+// listWrittenCodes returns every code with which a write can have counted on node, or nil if the peers do not show that.
+// It is also nil if a peer holds the node's shardIndex of such a code.
+//
+// A node that lost its disk has to replace its part of the write that made the chunk durable, whose code it does not know.
+// That write reached a majority. So unless a majority is without any known record, some peer reports that code.
+func (h holders) listWrittenCodes(node uint64, shardIndex int) (codes []int) {
+	peersByCode, isKnown := map[int]map[uint64]bool{}, map[uint64]bool{}
+	for k, shards := range h.shards {
+		peersByCode[k] = map[uint64]bool{}
+		for _, holder := range slices.Concat(slices.Collect(maps.Values(shards))...) {
+			if holder != node {
+				peersByCode[k][holder], isKnown[holder] = true, true
+			}
+		}
+	}
+	unknownCount := h.voterCount - len(isKnown)
+	if unknownCount > h.voterCount/2 {
 		return nil
 	}
+	for _, k := range h.listCodes() {
+		if len(peersByCode[k])+unknownCount <= h.voterCount/2 {
+			continue
+		}
+		if k > 1 && slices.ContainsFunc(h.shards[k][shardIndex], func(holder uint64) bool { return holder != node }) {
+			return nil
+		}
+		codes = append(codes, k)
+	}
+	return codes
+}
+
+func (r *repair) repairChunk(ctx context.Context, d Digest) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if r.checkRepairSpace != nil {
-		if err := r.checkRepairSpace(); err != nil {
-			return err
-		}
-	}
-	data, err := r.Get(ctx, d, r.voters)
+	// Another node may have repaired the chunk since selectDeficient.
+	listed, err := r.fetchHolders(ctx, []Digest{d})
 	if err != nil {
 		return err
 	}
-	r.paceFetch(ctx, len(data))
-	if needsCopy {
-		return r.records.Put(ctx, segment.Record{Key: segment.Key(d), Stamp: r.stamp, Body: data})
+	h := listed.findHolders(d)
+	codes := r.selectCodes(listed, h)
+	if len(codes) == 0 {
+		return nil
 	}
-	var records []segment.Record
-	for _, k := range missingCodes {
-		fragment, err := erasure.EncodeFragment(erasure.ID(d), data, k, computeRepairIndex(r.nodeID))
+	if err := r.checkRepairSpace(); err != nil {
+		return err
+	}
+	data, err := r.readChunk(ctx, d, r.view.Voters)
+	if err != nil {
+		return err
+	}
+	// Each receiver also repairs, and all of them together keep to the rate.
+	receiverCount := 1
+	// Each iteration adds a holder or a refusing voter.
+	for ; len(codes) > 0; codes = r.selectCodes(listed, h) {
+		// A copy meets the goal without other nodes.
+		k, receivers := codes[0], []uint64{r.nodeID}
+		if k > 1 {
+			receivers = h.selectLacking(k, r.excludeNodes(listed.nodes, &r.refusing))
+		}
+		stored, err := r.sendShards(ctx, Chunk{d, data}, k, receivers, listed.shardIndexes)
 		if err != nil {
 			return err
 		}
-		records = append(records, segment.Record{Key: computeRecordKey(fragment), Stamp: r.stamp, Body: fragment.Encoded})
+		h.byCode[k], receiverCount = append(h.byCode[k], stored...), max(receiverCount, len(stored))
 	}
-	return r.records.Put(ctx, records...)
+	duration := min(computeTransferDuration(len(data), len(r.view.Voters)-len(listed.failures)), r.maxChunkDuration)
+	r.pacer.wait(ctx, time.Duration(receiverCount)*duration)
+	return nil
 }
 
-// listMissingCodes returns the numbers of data shards for which this node still needs a shard that no peer was counted for.
-func (r repair) listMissingCodes(d Digest) (codes []int, needsCopy bool) {
-	if r.goal == GoalCopy {
-		return nil, true
+// sendShards returns the receivers that have synced their shard of the code k. It fails only if this node is not among them.
+func (r *repair) sendShards(ctx context.Context, chunk Chunk, k int, receivers []uint64, shardIndexes map[uint64]int) ([]uint64, error) {
+	selectedIndexes := map[uint64]int{}
+	for _, node := range receivers {
+		selectedIndexes[node] = shardIndexes[node]
 	}
-	h := r.inventory.countHolders(d)
-	codes = h.selectCodes(r.goal, len(r.voters), slices.Contains(r.voters, r.nodeID))
-	if k := min(r.peerCount+1-len(r.voters)/2, erasure.MaxDataShards); codes == nil && r.goal == GoalSmallerCode && k > 1 {
-		codes = []int{k}
+	encoded, err := encodeChunks(purposeRepair, r.view.SettledStamp, []Chunk{chunk}, k, selectedIndexes)
+	if err != nil {
+		return nil, err
 	}
-	if codes == nil {
-		return nil, true
+	defer encoded.release()
+	replies, failures := r.callNodes(ctx, receivers, storeMethod, backgroundTimeout, func(node uint64) [][]byte { return encoded.requests[node] })
+	if err := errors.Join(ctx.Err(), failures[r.nodeID]); err != nil {
+		return nil, err
 	}
-	for _, key := range r.localKeys {
-		if digestPrefix(key[:]) != digestPrefix(d[:]) {
-			continue
-		}
-		if k, index := parseRecordKey(d, key); !slices.Contains(h.shardIndexes[k], index) && r.records.Retain(key, r.stamp) {
-			codes = slices.DeleteFunc(codes, func(code int) bool { return code == k })
-		}
+	for node := range failures {
+		r.addNode(&r.refusing, node)
 	}
-	return codes, false
+	return slices.Collect(maps.Keys(replies)), nil
 }
 
-// paceFetch delays a repair or a backup that has fetched byteCount bytes.
-func (s *Store) paceFetch(ctx context.Context, byteCount int) {
-	syncutil.Sleep(ctx, s.repairLimiter.ReserveN(time.Now(), min(byteCount, repairBytesPerSecond)).Delay())
-}
-
-// EnsureLive is Ensure for those of digests that stay live. The peers may collect the others during a long fetch,
+// EnsureLive is Ensure for those of digests that stay live. The peers may collect the others during a long repair,
 // so after ErrNotFound it continues with the digests that listLive still returns.
-func (s *Store) EnsureLive(ctx context.Context, stamp uint64, digests []Digest, voters []uint64, goal Goal, listLive func() ([]Digest, error)) error {
+func (s *Store) EnsureLive(ctx context.Context, view View, digests []Digest, goal Goal, listLive func() ([]Digest, error)) error {
 	for {
-		ensureErr := s.Ensure(ctx, stamp, digests, voters, goal)
+		ensureErr := s.Ensure(ctx, view, digests, goal)
 		if !errors.Is(ensureErr, ErrNotFound) {
 			return ensureErr
 		}
@@ -146,7 +269,7 @@ func (s *Store) EnsureLive(ctx context.Context, stamp uint64, digests []Digest, 
 		if err != nil {
 			return err
 		}
-		remaining := slices.DeleteFunc(slices.Clone(digests), func(d Digest) bool { return !slices.Contains(live, d) })
+		remaining := Intersect(digests, live)
 		if len(remaining) == len(digests) {
 			return ensureErr
 		}

@@ -2,12 +2,16 @@ package blob
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/acfl/acfl/internal/storage/erasure"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/acfl/acfl/internal/storage/segment"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
@@ -24,17 +28,17 @@ func (c testCluster) wipeNodes(ids ...uint64) {
 func (c testCluster) expectRepair(id uint64, data []byte, goal Goal, isCopyExpected bool) {
 	c.t.Helper()
 	store, digest := c.Nodes[id].Store, ComputeDigest(data)
-	require.NoError(c.t, store.Ensure(c.t.Context(), 1, []Digest{digest}, c.Voters, goal))
+	require.NoError(c.t, store.Ensure(c.t.Context(), View{Voters: c.Voters, SettledStamp: 1}, []Digest{digest}, goal))
 	if hasCopy := store.records.Retain(segment.Key(digest), 0); hasCopy != isCopyExpected {
 		c.t.Errorf("node %d has a whole copy: %t, expected %t", id, hasCopy, isCopyExpected)
 	}
 }
 
-// runWithFragments gives each of 8 nodes one fragment of data, of which any 3 suffice.
+// runWithFragments gives each of 8 nodes one fragment of data, of which any 4 suffice.
 func runWithFragments(t *testing.T, test func(c testCluster, data []byte)) {
 	runWithCluster(t, 8, func(t *testing.T, c testCluster) {
 		data := storetest.GenerateBytes(1, 10_001)
-		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, indexBlobs(data), c.Voters, PlacementFragments))
+		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, newChunks(data), c.Voters, PlacementFragments))
 		time.Sleep(time.Second)
 		test(c, data)
 	})
@@ -47,18 +51,106 @@ func TestRepairedFragmentsReplaceEveryOriginalOne(t *testing.T) {
 			for _, id := range ids {
 				c.expectRepair(id, data, GoalOwnShare, false)
 			}
-			c.expectSurvivalOfLosses(data, 5)
+			c.expectSurvivalOfLosses(data, 4)
 		}
 	})
 }
 
-func TestBlobWithoutMarginIsCopiedBeforeVotersChange(t *testing.T) {
+func TestBlobWithoutMarginGetsASmallerCodeBeforeVotersChange(t *testing.T) {
 	runWithFragments(t, func(c testCluster, data []byte) {
-		c.CrashNodes(8)
 		c.expectRepair(1, data, GoalMargin, false)
-		c.Nodes[7].Store.isServing = func() bool { return false }
+		c.expectCodes(1, data, 4)
+		c.CrashNodes(8)
+		c.Nodes[7].Store.getGeneration = func() (uint64, bool) { return 0, false }
 		c.expectRepair(1, data, GoalOwnShare, false)
+		c.expectCodes(1, data, 4)
+		c.expectRepair(1, data, GoalMargin, false)
+		c.expectCodes(6, data, 2, 4)
+		c.CrashNodes(6)
 		c.expectRepair(1, data, GoalMargin, true)
+	})
+}
+
+func (c testCluster) expectCodes(id uint64, data []byte, expected ...int) {
+	c.t.Helper()
+	var actual []int
+	for _, key := range c.Nodes[id].Store.records.retainChunk(ComputeDigest(data), 0) {
+		k, _ := parseRecordKey(ComputeDigest(data), key)
+		actual = append(actual, k)
+	}
+	slices.Sort(actual)
+	require.True(c.t, slices.Equal(actual, expected), "node %d has shards of the codes %v, expected %v", id, actual, expected)
+}
+
+func (c testCluster) runOnNodes(ids []uint64, run func(*Store) error) {
+	c.t.Helper()
+	var runs errgroup.Group
+	for _, id := range ids {
+		runs.Go(func() error { return run(c.Nodes[id].Store) })
+	}
+	require.NoError(c.t, runs.Wait())
+}
+
+func TestBlobOfAnOutageEndsInTheLargestCode(t *testing.T) {
+	runWithCluster(t, 12, func(t *testing.T, c testCluster) {
+		blobs, view := generateBlobs(0, 2, 10_001), View{Voters: c.Voters, SettledStamp: 1}
+		digests := []Digest{ComputeDigest(blobs[0]), ComputeDigest(blobs[1])}
+		c.CrashNodes(c.Voters[8:]...)
+		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, newChunks(blobs[0]), c.Voters, PlacementFragments))
+		c.replicateBlobs(1, blobs[1:])
+		c.expectCodes(8, blobs[0], 3)
+		c.StartNodes(c.Voters[8:]...)
+		c.runOnNodes(c.Voters, func(s *Store) error { return s.Ensure(t.Context(), view, digests, GoalLargestCode) })
+		c.Nodes[1].Store.Prune(t.Context(), View{Voters: c.Voters}, digests)
+		c.Nodes[1].Store.Prune(t.Context(), View{Voters: c.Voters, SettledStamp: 1, Generation: 1}, digests)
+		c.expectCodes(1, blobs[0], 3, 6)
+		for _, id := range c.Voters {
+			c.Nodes[id].Store.Prune(t.Context(), view, digests)
+			c.expectCodes(id, blobs[0], 6)
+			c.expectCodes(id, blobs[1], 6)
+		}
+	})
+}
+
+func TestEmptyZoneReadsEachChunkAboutOnceAndResumes(t *testing.T) {
+	runWithCluster(t, 12, func(t *testing.T, c testCluster) {
+		const chunkCount = 400
+		chunks, zone := newChunks(generateBlobs(0, chunkCount, 1000)...), c.Voters[8:]
+		var digests []Digest
+		for _, chunk := range chunks {
+			digests = append(digests, chunk.Digest)
+		}
+		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, chunks, c.Voters, PlacementFragments))
+		c.wipeNodes(zone...)
+		var readCount atomic.Int64
+		for _, id := range c.Voters[:8] {
+			c.Nodes[id].Disk.SetFault(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpOpen {
+					readCount.Add(1)
+				}
+				return nil
+			})
+		}
+		view := View{Voters: c.Voters, SettledStamp: 1}
+		c.runOnNodes(zone, func(s *Store) error { return s.Ensure(t.Context(), view, digests[:chunkCount/2], GoalOwnShare) })
+		c.CrashNodes(zone...)
+		c.StartNodes(zone...)
+		c.runOnNodes(zone, func(s *Store) error { return s.Ensure(t.Context(), view, digests, GoalOwnShare) })
+		for _, id := range zone {
+			require.True(t, len(c.Nodes[id].Store.SelectAbsent(digests)) == 0, "node %d lacks shards", id)
+		}
+		readsPerChunk := float64(readCount.Load()) / 6 / chunkCount
+		require.True(t, 1 <= readsPerChunk && readsPerChunk < 1.4, "4 nodes have read each chunk %.2f times", readsPerChunk)
+	})
+}
+
+func TestRestartInABareMajorityStoresNothing(t *testing.T) {
+	runWithCluster(t, 12, func(t *testing.T, c testCluster) {
+		data := storetest.GenerateBytes(1, 10_001)
+		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, newChunks(data), c.Voters, PlacementFragments))
+		c.CrashNodes(c.Voters[7:]...)
+		c.expectRepair(1, data, GoalOwnShare, false)
+		c.expectCodes(1, data, 6)
 	})
 }
 
@@ -66,66 +158,70 @@ func TestBlobWithoutMarginIsCopiedBeforeVotersChange(t *testing.T) {
 func TestLostCopyIsNotReplacedByFragmentOfAnotherWrite(t *testing.T) {
 	runWithCluster(t, 9, func(t *testing.T, c testCluster) {
 		data := storetest.GenerateBytes(1, 10_001)
-		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, indexBlobs(data), c.Voters, PlacementFragments))
+		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, newChunks(data), c.Voters, PlacementFragments))
 		c.wipeNodes(c.Voters[:8]...)
 		c.CrashNodes(c.Voters[5:]...)
 		c.replicateBlobs(1, [][]byte{data})
 		c.StartNodes(c.Voters[5:]...)
 		c.wipeNodes(1)
+		c.CrashNodes(7, 8)
 		c.expectRepair(1, data, GoalOwnShare, true)
 		c.expectSurvivalOfLosses(data, 4)
 	})
 }
 
-func TestEqualShardsCountAsOneHolder(t *testing.T) {
+func TestOnlyANodesOwnShardCountsForTheMargin(t *testing.T) {
 	buildKey := func(shardCount, shardIndex byte) segment.Key {
 		return segment.Key{29: 2, 30: shardCount, 31: shardIndex}
 	}
-	held := inventory{{}: {1: {buildKey(5, 0)}, 2: {buildKey(6, 0)}, 3: {buildKey(5, 1), buildKey(6, 2)}}}
-	if codes := held.countHolders(Digest{}).selectCodes(GoalMargin, 5, true); codes != nil {
-		t.Errorf("the codes %v have the margin on 3 nodes with distinct shards, expected 4 to be required", codes)
-	}
+	keys := map[uint64][]segment.Key{1: {buildKey(5, 0), buildKey(6, 0)}, 2: {buildKey(6, 0)}, 3: {buildKey(5, 2)}, 4: {buildKey(5, 3)}}
+	listed := inventory{shardIndexes: assignShardIndexes([]uint64{1, 2, 3, 4, 5}), keys: map[digestPrefix]map[uint64][]segment.Key{{}: keys}}
+	require.True(t, listed.findHolders(Digest{}).findMarginCode() == 0, "3 nodes with distinct shards have the margin, expected 4 to be required")
+	keys[2] = []segment.Key{buildKey(5, 1)}
+	require.True(t, listed.findHolders(Digest{}).findMarginCode() == 2, "4 nodes with distinct shards lack the margin")
 }
 
-func TestSelectedCodesCoverEveryPossibleWrite(t *testing.T) {
+func TestWrittenCodesCoverEveryPossibleWrite(t *testing.T) {
 	for name, test := range map[string]struct {
-		holders  holders
-		goal     Goal
-		isVoter  bool
-		expected []int
+		// peersByCode have the shard of their own ID. Node 8 asks.
+		peersByCode map[int][]uint64
+		expected    []int
 	}{
-		"a voter completes the margin":  {holders{0, 5, map[int][]int{2: {0, 1, 2, 3, 4}}}, GoalMargin, true, []int{2}},
-		"a learner does not":            {holders{0, 5, map[int][]int{2: {0, 1, 2, 3, 4}}}, GoalMargin, false, nil},
-		"either code may be durable":    {holders{0, 5, map[int][]int{2: {0, 1, 2}, 3: {2, 3, 4}}}, GoalOwnShare, true, []int{2, 3}},
-		"half the voters prove nothing": {holders{0, 4, map[int][]int{3: {0, 1, 2, 3}}}, GoalOwnShare, true, nil},
+		"either code may be durable":          {map[int][]uint64{2: {1, 2, 3}, 3: {3, 4, 5}}, []int{3, 2}},
+		"a code of too few nodes is not":      {map[int][]uint64{1: {1}, 3: {2, 3, 4, 5}}, []int{3}},
+		"a majority without records may hold": {map[int][]uint64{3: {1, 2, 3}}, nil},
+		"the node's own record is no proof":   {map[int][]uint64{3: {1, 2, 3, 8}}, nil},
 	} {
-		if actual := test.holders.selectCodes(test.goal, 8, test.isVoter); !slices.Equal(actual, test.expected) {
+		h := holders{8, maps.Clone(test.peersByCode), map[int]map[int][]uint64{}}
+		for k, peers := range test.peersByCode {
+			h.shards[k] = map[int][]uint64{}
+			for _, peer := range peers {
+				h.shards[k][int(peer)] = []uint64{peer}
+			}
+		}
+		if actual := h.listWrittenCodes(8, 8); !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: the codes are %v, expected %v", name, actual, test.expected)
 		}
 	}
 }
 
 func putFragment(t *testing.T, store *Store, data []byte, dataShardCount, shardIndex int) {
-	fragment := require.Value(erasure.EncodeFragment(erasure.ID(ComputeDigest(data)), data, dataShardCount, shardIndex))
-	require.NoError(t, store.records.Put(t.Context(), segment.Record{Key: computeRecordKey(fragment), Stamp: 1, Body: fragment.Encoded}))
+	encoded := require.Value(encodeChunks(purposeWrite, 1, newChunks(data), dataShardCount, map[uint64]int{0: shardIndex}))
+	require.Value(store.handleStore(t.Context(), 0, slices.Concat(encoded.requests[0]...)))
 }
 
 func TestShardThatAPeerHoldsIsNoOwnShare(t *testing.T) {
 	runWithFragments(t, func(c testCluster, data []byte) {
 		c.wipeNodes(1)
-		putFragment(c.t, c.Nodes[1].Store, data, 3, 7)
+		putFragment(c.t, c.Nodes[1].Store, data, 4, 7)
 		c.expectRepair(1, data, GoalOwnShare, false)
-		c.expectSurvivalOfLosses(data, 5)
+		c.expectSurvivalOfLosses(data, 4)
 	})
 }
 
-func TestNodeWhoseRepairIndexIsSharedStoresACopy(t *testing.T) {
-	runWithFragments(t, func(c testCluster, data []byte) {
-		c.wipeNodes(1)
-		voters := append(slices.Clone(c.Voters), 1+erasure.MaxShards-firstRepairIndex)
-		require.NoError(c.t, c.Nodes[1].Store.Ensure(c.t.Context(), 1, []Digest{ComputeDigest(data)}, voters, GoalOwnShare))
-		c.expectDurable(1, [][]byte{data})
-	})
+func TestVotersWithCongruentIDsHaveDistinctShards(t *testing.T) {
+	actual, expected := assignShardIndexes([]uint64{510, 256, 255, 2, 1}), map[uint64]int{1: 0, 2: 1, 255: 254, 256: 2, 510: 3}
+	require.True(t, maps.Equal(actual, expected), "the shard indexes are %v, expected %v", actual, expected)
 }
 
 // A repaired fragment has the stamp of a published version, so only its liveness protects it.
@@ -145,7 +241,7 @@ func TestConcurrentCollectionKeepsRepairedFragments(t *testing.T) {
 		}
 	})
 	for _, data := range blobs {
-		putFragment(t, store, data, 2, firstRepairIndex)
+		putFragment(t, store, data, 2, 64)
 	}
 	if absent := store.SelectAbsent(live); len(absent) > 0 {
 		t.Errorf("%d fragments of live blobs were collected", len(absent))

@@ -37,17 +37,21 @@ func generateBlobs(firstSeed, count, size int) (blobs [][]byte) {
 	return blobs
 }
 
-func indexBlobs(blobs ...[]byte) map[Digest][]byte {
-	byDigest := map[Digest][]byte{}
+func newChunks(blobs ...[]byte) (chunks []Chunk) {
 	for _, data := range blobs {
-		byDigest[ComputeDigest(data)] = data
+		chunks = append(chunks, NewChunk(data))
 	}
-	return byDigest
+	return chunks
+}
+
+func computeManifest(data []byte) Manifest {
+	manifest, _ := Split(data)
+	return manifest
 }
 
 func (c testCluster) replicateBlobs(stamp uint64, blobs [][]byte) []Digest {
 	c.t.Helper()
-	require.NoError(c.t, c.Nodes[1].Store.Write(c.t.Context(), stamp, indexBlobs(blobs...), c.Voters, PlacementCopies))
+	require.NoError(c.t, c.Nodes[1].Store.Write(c.t.Context(), stamp, newChunks(blobs...), c.Voters, PlacementCopies))
 	var digests []Digest
 	for _, data := range blobs {
 		digests = append(digests, ComputeDigest(data))
@@ -61,7 +65,7 @@ func (c testCluster) expectDurable(nodeID uint64, blobs [][]byte) {
 	c.CrashNodes(nodeID)
 	c.StartNodes(nodeID)
 	for index, expected := range blobs {
-		if data, err := c.Nodes[nodeID].Store.Get(c.t.Context(), ComputeDigest(expected), nil); err != nil || !bytes.Equal(data, expected) {
+		if data, err := c.Nodes[nodeID].Store.Get(c.t.Context(), computeManifest(expected), nil); err != nil || !bytes.Equal(data, expected) {
 			c.t.Fatalf("node %d: blob %d has %d bytes and error %v", nodeID, index, len(data), err)
 		}
 	}
@@ -86,7 +90,7 @@ func TestFailedSyncIsNotAcknowledged(t *testing.T) {
 		c.Nodes[1].Disk.FailOperations(errorfs.OpFileSyncData)
 		c.replicateBlobs(1, generateBlobs(0, 2, 100))
 		c.Nodes[2].Disk.FailOperations(errorfs.OpFileSyncData)
-		if err := c.Nodes[1].Store.Write(t.Context(), 1, indexBlobs(generateBlobs(2, 2, 100)...), c.Voters, PlacementCopies); err == nil {
+		if err := c.Nodes[1].Store.Write(t.Context(), 1, newChunks(generateBlobs(2, 2, 100)...), c.Voters, PlacementCopies); err == nil {
 			t.Fatal("1 of 3 nodes acknowledged blobs")
 		}
 	})
@@ -103,14 +107,14 @@ func TestEnsureFetchesAbsentAndRepairsCorruptBlobs(t *testing.T) {
 		c.Nodes[2].Disk.FlipBit(t, blobs[7], 5)
 		for _, id := range []uint64{1, 5} {
 			store := c.Nodes[id].Store
-			require.NoError(t, errors.Join(store.Scrub(t.Context()), store.Ensure(t.Context(), 1, digests, c.Voters, GoalCopy)))
+			require.NoError(t, errors.Join(store.Scrub(t.Context()), store.Ensure(t.Context(), View{Voters: c.Voters, SettledStamp: 1}, digests, GoalCopy)))
 			c.expectDurable(id, blobs)
 		}
 		c.Nodes[5].Disk.FailOperations(errorfs.OpOpen, errorfs.OpCreate, errorfs.OpFileWrite)
-		if err := c.Nodes[5].Store.Ensure(t.Context(), 2, digests, nil, GoalCopy); err != nil {
+		if err := c.Nodes[5].Store.Ensure(t.Context(), View{SettledStamp: 2}, digests, GoalCopy); err != nil {
 			t.Fatalf("Ensure of stored blobs did I/O: %v", err)
 		}
-		if err := c.Nodes[5].Store.Ensure(t.Context(), 2, []Digest{{1}}, c.Voters, GoalCopy); !errors.Is(err, ErrNotFound) {
+		if err := c.Nodes[5].Store.Ensure(t.Context(), View{Voters: c.Voters, SettledStamp: 2}, []Digest{{1}}, GoalCopy); !errors.Is(err, ErrNotFound) {
 			t.Fatalf("Ensure of an unknown digest returned %v", err)
 		}
 	})
@@ -127,7 +131,7 @@ func TestEnsureLiveSkipsOnlyTheBlobsThatAreNoLongerLive(t *testing.T) {
 			c.Nodes[id].Store.Collect(1, digests[:2])
 		}
 		ensureLive := func(live ...Digest) error {
-			return c.Nodes[3].Store.EnsureLive(t.Context(), 1, digests, c.Voters, GoalCopy, func() ([]Digest, error) { return live, nil })
+			return c.Nodes[3].Store.EnsureLive(t.Context(), View{Voters: c.Voters, SettledStamp: 1}, digests, GoalCopy, func() ([]Digest, error) { return live, nil })
 		}
 		laterDigest := Digest{1}
 		require.NoError(t, ensureLive(digests[0], digests[1], laterDigest))
@@ -143,12 +147,12 @@ func TestCollectRespectsLiveSetAndRaisedStamps(t *testing.T) {
 		c.replicateBlobs(5, blobs[1:2])
 		c.expectDurable(1, blobs)
 		store := c.Nodes[1].Store
-		require.NoError(t, store.Ensure(t.Context(), 5, digests[2:3], nil, GoalCopy))
+		require.NoError(t, store.Ensure(t.Context(), View{SettledStamp: 5}, digests[2:3], GoalCopy))
 		store.Collect(4, digests[:1])
-		if _, err := store.Get(t.Context(), digests[3], c.Voters); !errors.Is(err, ErrNotFound) {
+		if _, err := store.Get(t.Context(), digests[3][:], c.Voters); !errors.Is(err, ErrNotFound) {
 			t.Fatalf("Get of a collected blob returned %v", err)
 		}
-		require.NoError(t, store.Ensure(t.Context(), 0, digests[:3], nil, GoalCopy))
+		require.NoError(t, store.Ensure(t.Context(), View{SettledStamp: 0}, digests[:3], GoalCopy))
 	})
 }
 
@@ -172,18 +176,59 @@ func TestDiskUseIsLevelWhenFewBlobsStayLive(t *testing.T) {
 	})
 }
 
+func TestBlobOfSeveralChunksIsReadWhole(t *testing.T) {
+	runWithCluster(t, 4, func(t *testing.T, c testCluster) {
+		content := storetest.GenerateBytes(1, 2*ChunkBytes+1)
+		identities := map[Digest]bool{}
+		for size, expectedCount := range map[int]int{0: 1, ChunkBytes: 1, ChunkBytes + 1: 2, 2 * ChunkBytes: 2, len(content): 3} {
+			manifest, chunks := Split(content[:size])
+			require.True(t, len(chunks) == expectedCount, "%d bytes are %d chunks, expected %d", size, len(chunks), expectedCount)
+			require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, chunks, c.Voters, PlacementFragments))
+			actual := require.Value(c.Nodes[2].Store.Get(t.Context(), manifest, c.Voters))
+			require.True(t, bytes.Equal(actual, content[:size]), "a blob of %d bytes is read as %d other bytes", size, len(actual))
+			identities[manifest.ComputeIdentity()] = true
+		}
+		require.True(t, len(identities) == 5, "5 blobs, which share chunks, have %d identities", len(identities))
+	})
+}
+
+func TestCacheIsBoundedAndFollowsTheLiveSet(t *testing.T) {
+	runWithCluster(t, 4, func(t *testing.T, c testCluster) {
+		const blobBytes, cachedCount = 4096, 3
+		store, blobs := c.Nodes[1].Store, generateBlobs(0, 10*cachedCount, blobBytes)
+		store.cache = NewCache(cachedCount * blobBytes)
+		require.NoError(t, store.Write(t.Context(), 1, newChunks(blobs...), c.Voters, PlacementFragments))
+		for _, data := range blobs {
+			require.Value(store.Get(t.Context(), computeManifest(data), c.Voters))
+		}
+		c.CrashNodes(2, 3, 4)
+		countReadable := func() (count int) {
+			for _, data := range blobs {
+				if _, err := store.Get(t.Context(), computeManifest(data), c.Voters); err == nil {
+					count++
+				}
+			}
+			return count
+		}
+		require.True(t, countReadable() == cachedCount, "%d blobs are in memory, expected %d", countReadable(), cachedCount)
+		store.Collect(1, []Digest{ComputeDigest(blobs[len(blobs)-1])})
+		require.True(t, countReadable() == 1, "%d blobs are in memory after the collection, expected 1", countReadable())
+	})
+}
+
 func FuzzDecodeStoreRequest(f *testing.F) {
-	blob := []byte("blob")
-	request := slices.Concat(encodeStoreRequests(1, indexBlobs(blob))[0]...)
+	encoded := require.Value(encodeChunks(purposeWrite, 1, newChunks([]byte("blob")), 2, map[uint64]int{1: 3}))
+	request := slices.Concat(encoded.requests[1]...)
 	f.Add(request)
 	f.Add(request[:len(request)-1])
 	f.Fuzz(func(t *testing.T, request []byte) {
-		records, err := decodeStoreRequest(request)
+		_, records, err := decodeStoreRequest(request)
 		var encoded []byte
 		for _, record := range records {
-			encoded = append(encoded, slices.Concat(encodeStoreRequests(record.Stamp, indexBlobs(record.Body))[0]...)...)
+			_ = checkRecord(record)
+			encoded = slices.Concat(encoded, encodeRecordHeader(record.Key, len(record.Body)), record.Body)
 		}
-		if err == nil && !bytes.Equal(encoded, request) {
+		if err == nil && !bytes.Equal(encoded, request[requestHeaderBytes:]) {
 			t.Fatalf("request %x encodes back to %x", request, encoded)
 		}
 	})

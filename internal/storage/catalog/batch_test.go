@@ -1,8 +1,7 @@
 package catalog
 
 import (
-	"bytes"
-	"maps"
+	"reflect"
 	"testing"
 
 	"github.com/acfl/acfl/internal/storage/blob"
@@ -14,19 +13,17 @@ func TestSplitKeepsEveryBlobWithinLimit(t *testing.T) {
 	for size := range 50 {
 		batch.Add(make([]byte, size))
 	}
-	union, blobCount := map[blob.Digest][]byte{}, 0
-	for _, part := range batch.split(blob.PlacementCopies, maxBytes) {
+	var union []blob.Chunk
+	for _, part := range batch.split(blob.PlacementCopies, nil, maxBytes) {
 		byteCount := 0
-		for digest, data := range part {
-			union[digest] = data
-			byteCount += len(data)
-			blobCount++
+		for _, chunk := range part {
+			union, byteCount = append(union, chunk), byteCount+len(chunk.Data)
 		}
 		if byteCount > maxBytes && len(part) > 1 {
-			t.Errorf("a part has %d blobs with %d bytes", len(part), byteCount)
+			t.Errorf("a part has %d chunks with %d bytes", len(part), byteCount)
 		}
 	}
-	if blobCount != len(batch.blobs) || !maps.EqualFunc(union, batch.blobs, bytes.Equal) {
-		t.Errorf("the parts hold %d blobs, expected exactly the %d of the batch", blobCount, len(batch.blobs))
+	if len(union) != 50 || !reflect.DeepEqual(union, batch.chunks) {
+		t.Errorf("the parts hold %d chunks, expected exactly the 50 of the batch", len(union))
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/engine"
-	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -19,7 +18,7 @@ func TestBufferIsOneBlob(t *testing.T) {
 	records := require.Value(batch.addBuffer(t.Context(), vectors))
 	require.True(t, len(records) == 3 && len(batch.blobs) == 1, "%d parts are in %d blobs, expected 3 in 1", len(records), len(batch.blobs))
 	for _, record := range records {
-		data := batch.blobs[blob.Digest(record.Digest)][len(vectorHeader)+4*int(record.Offset):][:4*record.Length]
+		data := batch.blobs[string(record.Digest)][len(vectorHeader)+4*int(record.Offset):][:4*record.Length]
 		require.True(t, bytes.Equal(data, encodeVector(nil, vectors[record.Name].(engine.Values))), "part %s has the bytes %v", record.Name, data)
 	}
 }

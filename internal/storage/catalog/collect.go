@@ -23,7 +23,7 @@ func GetPayloadKey(update *ledgerpb.Update) payload.Key {
 type LiveSet struct {
 	// Version is the last published epoch, which fences the payloads.
 	Version uint64
-	// A blob is live if its stamp exceeds SettledStamp, or it is among Digests.
+	// A chunk is live if its stamp exceeds SettledStamp, or it is among Digests.
 	SettledStamp uint64
 	Digests      []blob.Digest
 }
@@ -32,14 +32,10 @@ type LiveSet struct {
 func ComputeLiveSet(view *ledger.View) LiveSet {
 	live := LiveSet{Version: view.Catalog.Version, SettledStamp: view.GetSettledStamp()}
 	for _, retained := range append(slices.Clip(view.FormerCatalogs), view.Catalog) {
-		common, dispersed := listDigests(&ledger.View{Control: view.Control, Catalog: retained})
-		if live.Digests = append(live.Digests, common...); retained == view.Catalog || view.IsInBackup(retained.Version) {
-			live.Digests = append(live.Digests, dispersed...)
-		}
-		for _, seed := range retained.Seeds {
-			for _, checkpoint := range seed.Checkpoints {
-				live.Digests = appendDigests(live.Digests, checkpoint.ServedModel)
-			}
+		digests := listDigests(&ledger.View{Control: view.Control, Catalog: retained})
+		live.Digests = append(append(live.Digests, digests.common...), digests.downloadable...)
+		if retained == view.Catalog || view.IsInBackup(retained.Version) {
+			live.Digests = append(live.Digests, digests.internal...)
 		}
 	}
 	return live

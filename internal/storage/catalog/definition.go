@@ -10,10 +10,11 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/task"
+	"github.com/acfl/acfl/internal/storage/blob"
 )
 
-// maxDefinitionPartBytes keeps each blob of a large task within the timeouts of one transfer.
-const maxDefinitionPartBytes = 4 << 20
+// maxDefinitionPartBytes makes each part one chunk.
+const maxDefinitionPartBytes = blob.ChunkBytes
 
 // AddTask adds the blobs of the non-empty definition, which it does not copy, and returns the task's record.
 func (b *Batch) AddTask(id string, definition []byte) *ledgerpb.Task {

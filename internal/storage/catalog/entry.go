@@ -6,16 +6,14 @@ import (
 	"github.com/acfl/acfl/internal/learn/registry"
 )
 
-// encodeEntry returns the digest of the entry's model, and the record of all else. Every node stores its new vectors.
+// encodeEntry returns the digest of the entry's model, and the record of all else. Every node reads its region.
 func (e *recordEncoder) encodeEntry(name string, entry *registry.Entry) (model []byte, record *ledgerpb.Entry) {
-	stored, _ := entry.Model.(blobVector)
-	if model = e.addCommonVector(name, entry.Model); entry.ID.IsInitial() && stored.originalDigest == nil {
+	if model = e.addVector(name, entry.Model); entry.ID.IsInitial() {
 		return model, nil
 	}
 	coverage := entry.Coverage
 	record = &ledgerpb.Entry{
 		Id: encodeEntryID(entry.ID), SquaredNorm: coverage.SquaredNorm, Noisy: coverage.IsNoisy, Mass: entry.Mass, Checked: entry.IsChecked,
-		OriginalModel: stored.originalDigest,
 	}
 	if coverage.Region != nil {
 		record.Region = e.addCommonVector(name, coverage.Region)
@@ -25,9 +23,6 @@ func (e *recordEncoder) encodeEntry(name string, entry *registry.Entry) (model [
 
 // decodeEntry is the inverse of encodeEntry.
 func (s *Store) decodeEntry(model blobVector, record *ledgerpb.Entry) *registry.Entry {
-	if digest := record.GetOriginalModel(); digest != nil {
-		model.originalDigest = digest
-	}
 	entry := &registry.Entry{ID: decodeEntryID(record.GetId()), Model: model, Mass: record.GetMass(), IsChecked: record.GetChecked()}
 	if len(record.GetRegion()) > 0 {
 		entry.Coverage = registry.Coverage{Region: blobVector{store: s, digest: record.Region}, SquaredNorm: record.SquaredNorm, IsNoisy: record.Noisy}

@@ -9,9 +9,9 @@ import (
 	"github.com/acfl/acfl/internal/storage/blob"
 )
 
-// FindLostBlobs returns the digests of the blobs of view that no voter can supply. It fails unless every voter answers.
+// FindLostBlobs returns the digests of the chunks of view that no voter can supply. It fails unless every voter answers.
 func (s *Store) FindLostBlobs(ctx context.Context, view *ledger.View) (digests [][]byte, _ error) {
-	lost, err := s.blobs.FindLostBlobs(ctx, ListDigests(view), view.Control.Voters)
+	lost, err := s.blobs.FindLostChunks(ctx, newBlobView(view), ListDigests(view))
 	if err != nil {
 		return nil, err
 	}
@@ -20,21 +20,19 @@ func (s *Store) FindLostBlobs(ctx context.Context, view *ledger.View) (digests [
 	if err != nil {
 		return nil, err
 	}
-	live := ListDigests(latest)
-	for _, digest := range lost {
-		if slices.Contains(live, digest) {
-			digests = append(digests, digest[:])
-		}
+	for _, digest := range blob.Intersect(lost, ListDigests(latest)) {
+		digests = append(digests, digest[:])
 	}
 	return digests, nil
 }
 
-// LoadRecovered returns the state of view without the blobs lostDigests, as engine.State.RecoverUnits defines it.
+// LoadRecovered returns the state of view without the blobs that have a chunk of lostDigests, as engine.State.RecoverUnits defines it.
 // Only the next epoch may use it: it is not published, and has no Router.
 func (s *Store) LoadRecovered(ctx context.Context, view *ledger.View, lostDigests [][]byte) (*State, error) {
+	lost := appendDigests(nil, lostDigests...)
 	isLost := func(vector engine.Vector) bool {
 		stored, isStored := vector.(blobVector)
-		return isStored && slices.ContainsFunc(lostDigests, func(digest []byte) bool { return slices.Equal(digest, stored.digest) })
+		return isStored && len(blob.Intersect(lost, appendDigests(nil, stored.digest))) > 0
 	}
 	state, err := s.decodeRecords(ctx, view, s.latest.Load(), isLost)
 	if err != nil {
@@ -59,6 +57,6 @@ func (s *Store) ConfirmBlobLoss(ctx context.Context, readError error, voters []u
 func (s *Store) IsLearnerLost(ctx context.Context, group *engine.Group, readError error, voters []uint64) bool {
 	return slices.ContainsFunc(group.ListVectors(engine.UnitLearner), func(vector engine.Vector) bool {
 		stored, isStored := vector.(blobVector)
-		return isStored && s.blobs.IsLostOnMajority(ctx, readError, blob.Digest(stored.digest), voters)
+		return isStored && s.blobs.IsLostOnMajority(ctx, readError, stored.digest, voters)
 	})
 }

@@ -15,24 +15,22 @@ import (
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/storage/blob"
 )
 
 // blobVector is an engine.Vector that is already replicated.
 type blobVector struct {
-	store  *Store
+	store *Store
+	// digest is a blob.Manifest.
 	digest []byte
-	// originalDigest is set in an archived checkpoint, whose digest has changed.
-	originalDigest []byte
 	// part is zero unless the vector is a part of a buffer.
 	part vectorRange
 }
 
 // getIdentity returns the digest by which clients name the model.
 func (v blobVector) getIdentity() []byte {
-	if v.originalDigest != nil {
-		return v.originalDigest
-	}
-	return v.digest
+	identity := blob.Manifest(v.digest).ComputeIdentity()
+	return identity[:]
 }
 
 // DecodedSeeds is the result of DecodeSeeds.
@@ -107,7 +105,7 @@ func (s *Store) decodeGroup(record *ledgerpb.Seed, checkState *check.State) *eng
 	for _, stored := range record.Checkpoints {
 		checkpoint := &engine.Checkpoint{
 			Version: stored.Version, TaskTime: ConvertToSeconds(stored.TaskTimeMilliseconds), ServedMass: stored.ServedMass,
-			Entry: s.decodeEntry(blobVector{store: s, digest: stored.ServedModel, originalDigest: stored.OriginalModel}, stored.Entry),
+			Entry: s.decodeEntry(blobVector{store: s, digest: stored.ServedModel}, stored.Entry),
 		}
 		if stored.Merged != nil {
 			entry := s.decodeEntry(blobVector{store: s, digest: stored.Merged.ServedModel}, stored.Merged.Head)
@@ -189,9 +187,6 @@ func (e *recordEncoder) encodeGroup(ctx context.Context, record *ledgerpb.Seed, 
 		if engine.IsBufferPart(name) {
 			continue
 		}
-		if engine.IsDownloadable(name) {
-			e.addCommonVector(name, group.Vectors[name])
-		}
 		switch digest := e.addVector(name, group.Vectors[name]); {
 		case name == engine.ReleasedSum:
 			record.WorkingModel = digest
@@ -205,9 +200,6 @@ func (e *recordEncoder) encodeGroup(ctx context.Context, record *ledgerpb.Seed, 
 			Version: checkpoint.Version, TaskTimeMilliseconds: uint64(math.Round(1000 * checkpoint.TaskTime)), ServedMass: checkpoint.ServedMass,
 		}
 		stored.ServedModel, stored.Entry = e.encodeEntry("checkpoint", checkpoint.Entry)
-		if model, isStored := checkpoint.Entry.Model.(blobVector); isStored {
-			stored.OriginalModel = model.originalDigest
-		}
 		if fold := checkpoint.Fold; fold != nil {
 			stored.Merged = e.encodeSavedSeed(fold.Seed)
 			stored.Merged.ServedModel, stored.Merged.Head = e.encodeEntry("checkpoint", fold.Entry)

@@ -43,13 +43,13 @@ func TestRecordStoresAndRetainsEveryVector(t *testing.T) {
 	record := require.Value(batch.AddSeed(t.Context(), seeds[0], group, nil))
 	retained := ListDigests(&ledger.View{Control: &ledgerpb.Control{}, Catalog: &ledgerpb.Catalog{Seeds: []*ledgerpb.Seed{record}}})
 	for digest, data := range batch.blobs {
-		if !slices.Contains(retained, digest) {
+		if !slices.Contains(retained, blob.Digest([]byte(digest))) {
 			t.Errorf("ListDigests omits the blob of %v", require.Value(decodeVector(data)))
 		}
 	}
 	decoded := new(Store).decodeGroup(record, nil)
 	for name, expected := range group.ListStoredVectors() {
-		actual := require.Value(decodeVector(batch.blobs[blob.Digest(decoded.ListStoredVectors()[name].(blobVector).digest)]))
+		actual := require.Value(decodeVector(batch.blobs[string(decoded.ListStoredVectors()[name].(blobVector).digest)]))
 		if !slices.Equal(actual, expected.(engine.Values)) {
 			t.Errorf("vector %q is %v, expected %v", name, actual, expected)
 		}

@@ -5,13 +5,7 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/learn/engine"
 )
-
-// CanArchiveModels reports whether the former models of a task are stored as fragments.
-func CanArchiveModels(layout engine.Layout, voterCount int) bool {
-	return 4*layout.ParameterCount >= minArchivedModelBytes && voterCount >= minArchivingVoterCount
-}
 
 // BoundDefinitionBytes returns the size of the task's definition, rounded up to whole parts.
 func BoundDefinitionBytes(record *ledgerpb.Task) int64 {

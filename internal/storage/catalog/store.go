@@ -1,17 +1,15 @@
 // Package catalog joins the ledger's catalog with the blobs that it refers to. It decodes seeds and models,
-// keeps every current blob on this node's disk, and collects the blobs and payloads that are no longer needed.
+// keeps this node's share of every current blob, and collects the blobs and payloads that are no longer needed.
 package catalog
 
 import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
@@ -25,13 +23,8 @@ import (
 	"github.com/acfl/acfl/internal/storage/payload"
 )
 
-const (
-	// parallelReadCount bounds the concurrent blob reads, which may go to peers.
-	parallelReadCount = 16
-	// maxReplicationBytes bounds one blob replication, unless a single blob is larger.
-	maxReplicationBytes      = 16 << 20
-	parallelReplicationCount = 2
-)
+// parallelReadCount bounds the concurrent blob reads, which may go to peers.
+const parallelReadCount = 16
 
 // Store is a node's access to the decoded catalog.
 type Store struct {
@@ -172,14 +165,14 @@ func (s *Store) decodeState(ctx context.Context, view *ledger.View, previous *St
 	return state, nil
 }
 
-// ReadBlob returns a blob from this node or a peer. The caller must not modify it.
-func (s *Store) ReadBlob(ctx context.Context, digest []byte) ([]byte, error) {
-	return s.blobs.Get(ctx, blob.Digest(digest), s.ledger.GetView().Control.Voters)
+// ReadBlob returns a blob from memory or from the voters. The caller must not modify it.
+func (s *Store) ReadBlob(ctx context.Context, manifest blob.Manifest) ([]byte, error) {
+	return s.blobs.Get(ctx, manifest, s.ledger.GetView().Control.Voters)
 }
 
-// ReadUncachedBlob is blob.Store.ReadUncached.
-func (s *Store) ReadUncachedBlob(ctx context.Context, digest blob.Digest) ([]byte, error) {
-	return s.blobs.ReadUncached(ctx, digest, func() []uint64 { return s.ledger.GetView().Control.Voters })
+// StreamChunk is blob.Store.StreamChunk.
+func (s *Store) StreamChunk(ctx context.Context, digest blob.Digest) ([]byte, error) {
+	return s.blobs.StreamChunk(ctx, digest, func() []uint64 { return s.ledger.GetView().Control.Voters })
 }
 
 // ReadVector returns a copy of the values of a vector blob.
@@ -197,19 +190,4 @@ func (s *Store) ReadVector(ctx context.Context, digest []byte) ([]float32, error
 		return nil, errors.New("a rounded model cannot be read before its task")
 	}
 	return decodeRoundedModel(blocks, state.Task.InitialParameters)
-}
-
-// Replicate makes the blobs of batch survive the loss of any minority of voters. stamp is from the ledger (see ledger.View.GetSettledStamp).
-func (s *Store) Replicate(ctx context.Context, batch *Batch, stamp uint64, voters []uint64) error {
-	transfers, ctx := errgroup.WithContext(ctx)
-	transfers.SetLimit(parallelReplicationCount)
-	for _, placement := range []blob.Placement{blob.PlacementCopies, blob.PlacementLocalCopy, blob.PlacementFragments} {
-		for _, part := range batch.split(placement, maxReplicationBytes) {
-			transfers.Go(func() error { return s.blobs.WriteDerived(ctx, stamp, part, batch.derivations, voters, placement) })
-		}
-	}
-	if err := transfers.Wait(); err != nil {
-		return fmt.Errorf("replicate blobs with stamp %d: %w", stamp, err)
-	}
-	return nil
 }

@@ -80,7 +80,32 @@ func (c Code) EncodeShards(data []byte) (shards [][]byte, scratch []byte, err er
 	return shards, scratch, encoder.Encode(shards)
 }
 
-// decodeShards returns the data, which the caller must verify. shards maps an index to a shard,
+// EncodeSelectedShards is EncodeShards for a code of which few shards are stored. It computes only the parity shards at
+// shardIndexes, which must be distinct, and leaves the others nil. It requires more than one data shard.
+func (c Code) EncodeSelectedShards(data []byte, shardIndexes []int) (shards [][]byte, scratch []byte, err error) {
+	encoder, err := c.getEncoder()
+	if err != nil {
+		return nil, nil, err
+	}
+	size, wholeCount := c.computeShardBytes(len(data)), 0
+	shards = make([][]byte, c.ShardCount)
+	for ; len(data) >= size; data, wholeCount = data[size:], wholeCount+1 {
+		shards[wholeCount] = data[:size]
+	}
+	parityIndexes := slices.DeleteFunc(slices.Clone(shardIndexes), func(index int) bool { return index < c.DataShardCount })
+	paddedBytes := (c.DataShardCount - wholeCount) * size
+	scratch = bufferpool.Get(paddedBytes + len(parityIndexes)*size)
+	clear(scratch[copy(scratch, data):paddedBytes])
+	copy(shards[wholeCount:], slices.Collect(slices.Chunk(scratch[:paddedBytes], size)))
+	isRequired := make([]bool, c.ShardCount)
+	for position, index := range parityIndexes {
+		// An absent shard has length zero, and is computed into its capacity.
+		shards[index], isRequired[index] = scratch[paddedBytes+position*size:][:0:size], true
+	}
+	return shards, scratch, encoder.ReconstructSome(shards, isRequired)
+}
+
+// decodeShards returns the data, which comes from bufferpool and which the caller must verify. shards maps an index to a shard,
 // and has at least c.DataShardCount entries.
 func (c Code) decodeShards(shards map[int][]byte, dataBytes int) ([]byte, error) {
 	if c.DataShardCount == 1 {
@@ -91,7 +116,7 @@ func (c Code) decodeShards(shards map[int][]byte, dataBytes int) ([]byte, error)
 		return nil, err
 	}
 	size := c.computeShardBytes(dataBytes)
-	data, all := make([]byte, c.DataShardCount*size), make([][]byte, c.ShardCount)
+	data, all := bufferpool.Get(c.DataShardCount*size), make([][]byte, c.ShardCount)
 	for index := range all {
 		if all[index] = shards[index]; index < c.DataShardCount {
 			// An absent shard has length zero, and is reconstructed into its capacity.

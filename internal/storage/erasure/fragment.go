@@ -3,7 +3,6 @@ package erasure
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 )
 
 const (
@@ -44,23 +43,6 @@ func (e Encoding) ComputeFragmentBytes() int {
 func (e Encoding) AppendHeader(buffer []byte, shardIndex int) []byte {
 	buffer = append(buffer, fragmentVersion, byte(e.DataShardCount), byte(e.ShardCount), byte(shardIndex))
 	return append(binary.LittleEndian.AppendUint32(buffer, uint32(e.DataBytes)), e.ID[:]...)
-}
-
-// EncodeFragment returns one parity fragment of data, without computing the others. It requires 1 < dataShardCount <= shardIndex < MaxShards.
-func EncodeFragment(id ID, data []byte, dataShardCount, shardIndex int) (Fragment, error) {
-	f := Fragment{Encoding: Encoding{Code{dataShardCount, MaxShards}, id, len(data)}, ShardIndex: shardIndex}
-	encoder, err := f.getEncoder()
-	if err != nil {
-		return f, err
-	}
-	size := f.computeShardBytes(len(data))
-	padded, shards, isRequired := make([]byte, dataShardCount*size), make([][]byte, MaxShards), make([]bool, MaxShards)
-	copy(padded, data)
-	copy(shards, slices.Collect(slices.Chunk(padded, size)))
-	isRequired[shardIndex] = true
-	err = encoder.ReconstructSome(shards, isRequired)
-	f.Encoded = append(f.AppendHeader(nil, shardIndex), shards[shardIndex]...)
-	return f, err
 }
 
 // ParseFragments splits message without copying it.

@@ -59,11 +59,6 @@ func (r rule) countDataShards(storageNodeCount int) int {
 	return max(r.majority, storageNodeCount) - r.toleratedLossCount
 }
 
-// CountDataShards returns the number of data shards of a large write while all voters are reachable.
-func CountDataShards(voterCount int) int {
-	return min(newRule(voterCount, voterCount).countDataShards(voterCount-1), erasure.MaxDataShards)
-}
-
 // sortVoters returns a sorted copy of voters, which must be distinct for their acknowledgments to be counted.
 func sortVoters(voters []uint64) ([]uint64, error) {
 	sorted := slices.Clone(voters)

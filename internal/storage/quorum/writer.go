@@ -37,7 +37,7 @@ const (
 	FanoutMinimal Fanout = iota
 	// FanoutRedundant sends the same voters larger shards, so that the slowest are not waited for.
 	FanoutRedundant
-	// FanoutAll asks every voter.
+	// FanoutAll asks every voter, and leaves none spare. It is for data that outlives its write, and that no client waits for.
 	FanoutAll
 )
 
@@ -135,7 +135,9 @@ func (w *write) allowExtraBytes(size int) bool {
 // chooseDataShardCount returns as many data shards as the state of the voters allows, up to limit.
 func (w *write) chooseDataShardCount(rule rule, ranking placement.Ranking, limit int) int {
 	storageNodeCount := ranking.ReachableCount - ranking.ReachableCount/nodesPerSurplusRequest
-	if !w.request.OmitsSpare || !rule.isDegraded {
+	if w.request.Fanout == FanoutAll {
+		storageNodeCount = ranking.ReachableCount
+	} else if !w.request.OmitsSpare || !rule.isDegraded {
 		storageNodeCount -= spareNodeCount
 	}
 	forReachable := min(limit, rule.countDataShards(storageNodeCount))

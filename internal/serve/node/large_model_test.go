@@ -2,8 +2,6 @@ package node
 
 import (
 	"bytes"
-	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -12,15 +10,16 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
-	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/storage/blob"
+	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
 )
 
-// largeModelCluster has the smallest model that is archived, on 8 nodes, so that a fragment is a third of a blob.
+// largeModelCluster has a model that dominates the disks, on 8 nodes, so that a fragment is a quarter of a blob.
 type largeModelCluster struct {
 	*testCluster
 	community, releaseCount int
@@ -59,6 +58,19 @@ func (c *largeModelCluster) collectGarbage() {
 	time.Sleep(15 * time.Second)
 }
 
+// countModels returns the size of the distinct live chunks, in models.
+func (c *largeModelCluster) countModels() float64 {
+	byteCounts := map[blob.Digest]int{}
+	for _, digest := range catalog.ListDigests(c.getCoordinator(1).Ledger.GetView()) {
+		byteCounts[digest] = len(require.Value(c.getCoordinator(1).Catalog.StreamChunk(c.ctx, digest)))
+	}
+	totalBytes := 0
+	for _, byteCount := range byteCounts {
+		totalBytes += byteCount
+	}
+	return float64(totalBytes) / (4 * largeParameterCount)
+}
+
 // measureBlobs returns the size of a node's blobs of the selected task in models, once the garbage is collected.
 func (c *largeModelCluster) measureBlobs(ids ...uint64) (meanModelCount float64) {
 	c.collectGarbage()
@@ -67,12 +79,14 @@ func (c *largeModelCluster) measureBlobs(ids ...uint64) (meanModelCount float64)
 		if c.taskName != api.DefaultTaskName {
 			options.DataDirectory = options.getTaskPath(c.nodes[id].findLocalTask(c.taskName).NamedTask)
 		}
-		meanModelCount += float64(storetest.CountFileBytes(options.FS, options.getPath(blobDirectory))) / float64(4*largeParameterCount*len(ids))
+		fileBytes, liveBytes := storetest.CountFileBytes(options.FS, options.getPath(blobDirectory)), c.getCoordinator(id).Capacity.Blobs.GetSpace().LiveBytes
+		require.True(c, float64(fileBytes)*(1-blob.MaxGarbageFraction) <= float64(liveBytes), "node %d has %d bytes in files, and %d are live", id, fileBytes, liveBytes)
+		meanModelCount += float64(liveBytes) / float64(4*largeParameterCount*len(ids))
 	}
 	return meanModelCount
 }
 
-func TestFormerModelsStayFragmentsAndCheckpointsStayExact(t *testing.T) {
+func TestModelsAreOnlyFragmentsAndCheckpointsStayExact(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startLargeModelCluster(t)
 		allNodes := []uint64{1, 2, 3, 4, 5, 6, 7, 8}
@@ -82,40 +96,36 @@ func TestFormerModelsStayFragmentsAndCheckpointsStayExact(t *testing.T) {
 			group = c.releaseModel()
 			models = append(models, require.Value(c.getCoordinator(2).GetGroupModel(c.ctx, group, api.EncodingF32)))
 		}
-		for range 4 * engine.EpochsPerArchivedCheckpoint {
-			c.flushEpoch(1)
-		}
-		// Whole: the task, and the initial, served and previous models. As thirds: 3 other vectors, 4 checkpoints, and 5 snapshots of half the size.
-		const expectedCount = 4 + 9.5/3
-		// The owner has its vectors whole.
-		const ownerCount = 5.5 * 2 / 3 / 8
+		// Only the task is whole. It is about one model.
+		dispersedCount := c.countModels() - 1
+		expectedCount := 1 + dispersedCount/4
 		expectSize := func(subject string, actual, expected float64) {
 			t.Helper()
-			if actual > expected+0.3 {
+			if actual > expected+0.1 {
 				t.Errorf("%s stores %.2f models, expected %.2f", subject, actual, expected)
 			}
 		}
-		expectSize("the mean node", c.measureBlobs(allNodes...), expectedCount+ownerCount)
+		expectSize("the mean node", c.measureBlobs(allNodes...), expectedCount)
 
 		c.replaceDisks(8)
 		require.NoError(t, c.nodes[1].prepareToReconfigure(c.ctx))
 		expectSize("the node that rejoined", c.measureBlobs(8), expectedCount)
 
-		archived := models[len(models)-3]
-		named := require.Value(c.getCoordinator(8).GetNamedModel(c.ctx, strings.Trim(archived.ETag, `"`), ""))
-		if !bytes.Equal(named.Body, archived.Body) {
-			t.Error("the URL of an archived checkpoint has another body")
+		former := models[len(models)-3]
+		named := require.Value(c.getCoordinator(8).GetNamedModel(c.ctx, strings.Trim(former.ETag, `"`), ""))
+		if !bytes.Equal(named.Body, former.Body) {
+			t.Error("the URL of a checkpoint has another body")
 		}
 
 		var file bytes.Buffer
 		require.NoError(t, c.getCoordinator(8).WriteBackup(c.ctx, &file))
 		c.taskName = "copy"
 		require.Value(c.nodes[1].RestoreTask(c.ctx, c.taskName, &file))
-		expectSize("the node that restored", c.measureBlobs(1), expectedCount+4.0/3)
+		expectSize("the node that restored", c.measureBlobs(1), expectedCount+1.0/4)
 		checkpoints := c.getCoordinator(1).Ledger.GetView().FindSeed(group).Checkpoints
 		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: checkpoints[len(checkpoints)-2].Version})
-		if !slices.Equal(c.readServedModel(group), c.decodeModel(archived, nil)) {
-			t.Error("the rollback to an archived checkpoint serves other values")
+		if !slices.Equal(c.readServedModel(group), c.decodeModel(former, nil)) {
+			t.Error("the rollback to a checkpoint serves other values")
 		}
 
 		// A change of the voters then needs a code of two data shards.
@@ -124,7 +134,12 @@ func TestFormerModelsStayFragmentsAndCheckpointsStayExact(t *testing.T) {
 		c.stopNode(8)
 		time.Sleep(startupDuration)
 		require.NoError(t, c.nodes[1].prepareToReconfigure(c.ctx))
-		expectSize("the mean node of six", c.measureBlobs(allNodes[:6]...), expectedCount+ownerCount+9.5/2)
+		expectSize("the mean node of six", c.measureBlobs(allNodes[:6]...), expectedCount+dispersedCount/2)
+
+		c.startNode(7)
+		c.startNode(8)
+		time.Sleep(startupDuration)
+		expectSize("the mean node after the outage", c.measureBlobs(allNodes...), expectedCount)
 	})
 }
 
@@ -142,13 +157,8 @@ func TestReplacedFragmentsAreCollectedWithoutFurtherEpoch(t *testing.T) {
 	})
 }
 
-// archiveCheckpoints returns the checkpoints of group, once all are archived and their whole copies are collected.
-func (c *largeModelCluster) archiveCheckpoints(group uint64) []*engine.Checkpoint {
-	isWhole := func(checkpoint *ledgerpb.Checkpoint) bool { return checkpoint.OriginalModel == nil }
-	require.WaitUntil(c, time.Minute, "every checkpoint is archived", func() bool {
-		c.flushEpoch(1)
-		return !slices.ContainsFunc(c.getCoordinator(1).Ledger.GetView().FindSeed(group).Checkpoints, isWhole)
-	})
+// listCheckpoints returns the checkpoints of group, once the replaced blobs are collected.
+func (c *largeModelCluster) listCheckpoints(group uint64) []*engine.Checkpoint {
 	c.collectGarbage()
 	return c.getCoordinator(1).Catalog.GetLoaded().Groups[group].Checkpoints
 }
@@ -160,7 +170,7 @@ func TestDroppedCheckpointRemainsABaseForRetainedVersions(t *testing.T) {
 		for range 4 {
 			group = c.releaseModel()
 		}
-		node, held := c.getCoordinator(2), c.archiveCheckpoints(group)[1]
+		node, held := c.getCoordinator(2), c.listCheckpoints(group)[1]
 		c.releaseModel()
 		time.Sleep(10 * time.Second)
 		state := node.Catalog.GetLoaded()
@@ -176,7 +186,7 @@ func TestDroppedCheckpointRemainsABaseForRetainedVersions(t *testing.T) {
 	})
 }
 
-func TestRollbackOfArchivedMergeRestoresBothModels(t *testing.T) {
+func TestRollbackOfMergeRestoresBothModels(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startLargeModelCluster(t)
 		var groups []uint64
@@ -186,7 +196,7 @@ func TestRollbackOfArchivedMergeRestoresBothModels(t *testing.T) {
 			models = append(models, c.readServedModel(groups[c.community]))
 		}
 		merge := c.applyOperation(api.Operation{Type: api.EventMerge, Group: groups[1], Successor: groups[0]})
-		c.archiveCheckpoints(groups[0])
+		c.listCheckpoints(groups[0])
 		c.applyOperation(api.Operation{Type: api.EventRollback, Group: groups[0], Version: merge.Version})
 		for community, expected := range models {
 			reply, err := c.getCoordinator(2).CheckIn(c.ctx, api.CheckInRequest{ClientID: "phone", TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(community, -1)})
@@ -197,14 +207,14 @@ func TestRollbackOfArchivedMergeRestoresBothModels(t *testing.T) {
 	})
 }
 
-// Any 3 of the 8 fragments give a checkpoint, so the 2 nodes that remain have it only if it was copied before the voters changed.
-func TestArchivedCheckpointSurvivesAMinorityLossAfterRemovals(t *testing.T) {
+// Any 4 of the 8 fragments give a checkpoint, so the 2 nodes that remain have it only if it was copied before the voters changed.
+func TestCheckpointSurvivesAMinorityLossAfterRemovals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startLargeModelCluster(t)
 		group := c.releaseModel()
 		expected := c.readServedModel(group)
 		c.releaseModel()
-		checkpoint := c.archiveCheckpoints(group)[1]
+		checkpoint := c.listCheckpoints(group)[1]
 		for id := uint64(8); id > 3; id-- {
 			require.NoError(t, c.getCoordinator(1).RemoveMember(c.ctx, id))
 		}
@@ -217,22 +227,6 @@ func TestArchivedCheckpointSurvivesAMinorityLossAfterRemovals(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: checkpoint.Version})
 		if !slices.Equal(c.readServedModel(group), expected) {
 			t.Error("the rollback serves other values than the checkpoint's")
-		}
-	})
-}
-
-func TestRoundedSnapshotIsNearTheFormerModel(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startLargeModelCluster(t)
-		group := c.releaseModel()
-		expected, version := c.readServedModel(group), c.getCoordinator(1).GetStatus().Version
-		c.releaseModel()
-		c.releaseModel()
-		time.Sleep(time.Second)
-		snapshot := require.Value(c.getCoordinator(2).Catalog.GetLoaded().Groups[group].Vectors[fmt.Sprint("snapshot_", version)].ReadValues(c.ctx))
-		isNear := func(left, right float32) bool { return math.Abs(float64(left-right)) < 1e-4 }
-		if slices.Equal(snapshot, expected) || !slices.EqualFunc(snapshot, expected, isNear) {
-			t.Errorf("the snapshot starts with %v, expected a rounded form of %v", snapshot[:2], expected[:2])
 		}
 	})
 }
@@ -251,7 +245,7 @@ func TestEntryKeepsItsETagThroughRollback(t *testing.T) {
 			id, etag := recordETag()
 			etags[id] = etag
 		}
-		checkpoints := c.archiveCheckpoints(group)
+		checkpoints := c.listCheckpoints(group)
 		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: checkpoints[len(checkpoints)-2].Version})
 		if id, etag := recordETag(); etag != etags[id] {
 			t.Errorf("the entry %v has the ETag %s after the rollback, expected %s", id, etag, etags[id])

@@ -27,8 +27,7 @@ func (c testCluster) expectSurvivalOfLosses(data []byte, lostCount int) {
 		}
 		survivors := slices.DeleteFunc(slices.Clone(c.Voters), func(id uint64) bool { return mask>>(id-1)&1 == 1 })
 		reader := c.Nodes[survivors[len(survivors)-1]].Store
-		reader.cache.DeleteFunc(func(Digest) bool { return true })
-		if actual, err := reader.Get(c.t.Context(), ComputeDigest(data), survivors); err != nil || !bytes.Equal(actual, data) {
+		if actual, err := reader.Get(c.t.Context(), computeManifest(data), survivors); err != nil || !bytes.Equal(actual, data) {
 			c.t.Fatalf("nodes %v give %d bytes and error %v", survivors, len(actual), err)
 		}
 	}
@@ -48,7 +47,7 @@ func TestDispersedBlobSurvivesAnyMinorityLoss(t *testing.T) {
 					ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 					defer cancel()
 					data := storetest.GenerateBytes(1, 10_001)
-					require.NoError(t, c.Nodes[1].Store.Write(ctx, 1, indexBlobs(data), c.Voters, PlacementLocalCopy))
+					require.NoError(t, c.Nodes[1].Store.Write(ctx, 1, newChunks(data), c.Voters, PlacementFragments))
 					c.expectSurvivalOfLosses(data, len(c.Voters)/2)
 				})
 			})
@@ -61,13 +60,13 @@ func TestBlobOfDegradedClusterRegainsItsMarginWhenNodesReturn(t *testing.T) {
 		data := storetest.GenerateBytes(1, 6400)
 		digests := []Digest{ComputeDigest(data)}
 		c.CrashNodes(6, 7, 8)
-		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, indexBlobs(data), c.Voters, PlacementLocalCopy))
-		if size := len(require.Value(c.Nodes[2].Store.handleFetchFragments(digests[0]))); size != erasure.HeaderBytes+len(data)/2 {
+		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, newChunks(data), c.Voters, PlacementFragments))
+		if size := len(require.Value(c.Nodes[2].Store.handleFetch(t.Context(), 0, digests[0][:]))); size != erasure.HeaderBytes+len(data)/2 {
 			t.Fatalf("node 2 stores a fragment of %d bytes, expected half of the blob", size)
 		}
 		c.expectSurvivalOfLosses(data, 3)
 		store := c.Nodes[8].Store
-		require.NoError(t, store.Ensure(t.Context(), 1, store.SelectAbsent(digests), c.Voters, GoalOwnShare))
+		require.NoError(t, store.Ensure(t.Context(), View{Voters: c.Voters, SettledStamp: 1}, store.SelectAbsent(digests), GoalOwnShare))
 		c.expectSurvivalOfLosses(data, 4)
 	})
 }
@@ -76,19 +75,19 @@ func TestFragmentsAreSmallAndFollowTheLiveSet(t *testing.T) {
 	runWithCluster(t, 12, func(t *testing.T, c testCluster) {
 		blobs := generateBlobs(0, 2, 64_000)
 		live, garbage := ComputeDigest(blobs[0]), ComputeDigest(blobs[1])
-		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, indexBlobs(blobs...), c.Voters, PlacementLocalCopy))
+		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, newChunks(blobs...), c.Voters, PlacementFragments))
 		time.Sleep(time.Second)
-		for _, id := range c.Voters[1:] {
+		for _, id := range c.Voters {
 			store := c.Nodes[id].Store
 			store.Collect(1, []Digest{live})
 			if absent := store.SelectAbsent([]Digest{live, garbage}); !slices.Equal(absent, []Digest{garbage}) {
 				t.Errorf("node %d lacks %v, expected only the collected blob", id, absent)
 			}
-			if size := len(require.Value(store.handleFetchFragments(live))); size != erasure.HeaderBytes+64_000/5 {
-				t.Errorf("node %d stores %d bytes, expected a fifth of the blob", id, size)
+			if size := len(require.Value(store.handleFetch(t.Context(), 0, live[:]))); size != erasure.HeaderBytes+10_688 {
+				t.Errorf("node %d stores %d bytes, expected a sixth of the blob", id, size)
 			}
 		}
-		require.NoError(t, c.Nodes[2].Store.Ensure(t.Context(), 1, []Digest{live}, c.Voters[1:], GoalCopy))
+		require.NoError(t, c.Nodes[2].Store.Ensure(t.Context(), View{Voters: c.Voters[1:], SettledStamp: 1}, []Digest{live}, GoalCopy))
 		c.expectDurable(2, blobs[:1])
 	})
 }
@@ -96,23 +95,23 @@ func TestFragmentsAreSmallAndFollowTheLiveSet(t *testing.T) {
 func TestIncompleteSecondEncodingReplacesNoFragment(t *testing.T) {
 	runWithCluster(t, 7, func(t *testing.T, c testCluster) {
 		data := storetest.GenerateBytes(1, 1000)
-		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, indexBlobs(data), c.Voters, PlacementLocalCopy))
-		// Of these voters only 1, 6 and 7 exist, and 6 and 7 get other shard indexes than before.
-		if c.Nodes[1].Store.Write(t.Context(), 2, indexBlobs(data), []uint64{1, 6, 7, 8, 9, 10}, PlacementLocalCopy) == nil {
+		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, newChunks(data), c.Voters, PlacementFragments))
+		// Of these voters only 1, 6 and 7 exist.
+		if c.Nodes[1].Store.Write(t.Context(), 2, newChunks(data), []uint64{1, 6, 7, 8, 9, 10}, PlacementFragments) == nil {
 			t.Error("fragments on 3 of 6 voters count as durable")
 		}
 		c.expectSurvivalOfLosses(data, len(c.Voters)/2)
 	})
 }
 
-func TestBlobIsRebuiltWhileItsOnlyCopyIsOnAStalledDisk(t *testing.T) {
+func TestBlobIsReadWhileADiskIsStalled(t *testing.T) {
 	runWithCluster(t, 5, func(t *testing.T, c testCluster) {
 		data := storetest.GenerateBytes(1, 1000)
-		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, indexBlobs(data), c.Voters, PlacementLocalCopy))
+		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, newChunks(data), c.Voters, PlacementFragments))
 		stallDisk(c, 1)
-		ctx, cancel := context.WithTimeout(t.Context(), 2*rebuildDelay)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if actual, err := c.Nodes[2].Store.Get(ctx, ComputeDigest(data), c.Voters); err != nil || !bytes.Equal(actual, data) {
+		if actual, err := c.Nodes[2].Store.Get(ctx, computeManifest(data), c.Voters); err != nil || !bytes.Equal(actual, data) {
 			t.Errorf("got %d bytes and error %v", len(actual), err)
 		}
 	})
