@@ -12,6 +12,8 @@ package aggregator
 
 //go:generate protoc --proto_path=../../.. --go_out=../../.. --go_opt=paths=source_relative internal/learn/aggregator/state.proto
 
+import "github.com/acfl/acfl/internal/learn/tensor"
+
 // Aggregator is a rule for aggregation. A private task uses Private, and any other Robust.
 //
 // A buffer consists of State.Buffer and of the vectors that ListVectorNames names, which the caller stores.
@@ -70,16 +72,7 @@ type Delta interface {
 	VisitValues(visit func(offset int, values []float32))
 }
 
-// SparseDelta is a Delta that can prefetch the parts of a sum which its runs are added to.
-type SparseDelta interface {
-	VisitValuesWithPrefetch(sum []float32, visit func(offset int, values []float32))
-}
-
-// visitDelta is Delta.VisitValues for a visit that adds to sum.
-func visitDelta(delta Delta, sum []float32, visit func(offset int, values []float32)) {
-	if sparse, isSparse := delta.(SparseDelta); isSparse {
-		sparse.VisitValuesWithPrefetch(sum, visit)
-	} else {
-		delta.VisitValues(visit)
-	}
+// rowDelta is a Delta that has a faster way to call geometry.AddRows for each of its runs.
+type rowDelta interface {
+	AddRows(geometry *tensor.Geometry, sum, squareSums []float32, coefficient float32)
 }

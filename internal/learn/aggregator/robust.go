@@ -177,28 +177,23 @@ func (b *robustBatch) AddDelta(sums Sums, index int, delta Delta) {
 	if b.needsSketches && update.isContributor() {
 		sketch = sums.AllocateVector(formatSegmentName(SlotSketches, update.slotIndex), getSketchLength(b.geometry.Length))
 	}
-	visitDelta(delta, deltaSum, func(offset int, values []float32) {
-		tensor.Axpy(coefficient, values, deltaSum[offset:][:len(values)])
-		b.geometry.AddSquares(squares, offset, values)
-		if sketch != nil {
-			addToSketch(sketch, b.geometry.Length, offset, coefficient, values)
-		}
-	})
+	if rows, hasRows := delta.(rowDelta); hasRows && sketch == nil {
+		rows.AddRows(b.geometry, deltaSum, squares, coefficient)
+	} else {
+		delta.VisitValues(func(offset int, values []float32) {
+			if b.geometry.AddRows(deltaSum, squares, coefficient, offset, values); sketch != nil {
+				addToSketch(sketch, b.geometry.Length, offset, coefficient, values)
+			}
+		})
+	}
 	if sums.AllocateVector(summedFlags, len(b.updates))[index]++; !update.isContributor() {
 		return
 	}
-	// The factors can exceed the range of float32, although their products with squares cannot.
-	squareFactor, slotFactor := update.coefficient*update.normFactor*update.normFactor, update.slotGrowth/(update.Norm*update.Norm)
-	squareSum, segment := sums.AllocateVector(SquareSums, rowCount), sums.AllocateVector(formatSegmentName(SlotSums, update.slotIndex%maxSegmentCount), rowCount)
-	for row, square := range squares {
-		squareSum[row] += float32(squareFactor * float64(square))
-		segment[row] += float32(slotFactor * float64(square))
-	}
+	slotFactor, segment := update.slotGrowth/(update.Norm*update.Norm), update.slotIndex%maxSegmentCount
+	sums.addValues(SquareSums, 0, update.coefficient*update.normFactor*update.normFactor, squares)
+	sums.addValues(formatSegmentName(SlotSums, segment), 0, slotFactor, squares)
 	if norm := update.coefficient * (update.normFactor * update.Norm); update.slotGrowth > norm*norm {
-		parallelFactor, segment := slotFactor*(1-norm*norm/update.slotGrowth), sums.AllocateVector(formatSegmentName(ParallelSums, update.slotIndex%maxSegmentCount), rowCount)
-		for row, square := range squares {
-			segment[row] += float32(parallelFactor * float64(square))
-		}
+		sums.addValues(formatSegmentName(ParallelSums, segment), 0, slotFactor*(1-norm*norm/update.slotGrowth), squares)
 	}
 }
 
@@ -213,7 +208,11 @@ func (b *robustBatch) Commit(vectors, sums Sums) *State {
 		}
 	}
 	vectors.scaleRowSums(b.rowSumFactor)
-	vectors.addValues(DeltaSum, 0, 1, sums[DeltaSum])
+	if vectors[DeltaSum] == nil {
+		vectors[DeltaSum] = sums[DeltaSum]
+	} else {
+		vectors.addValues(DeltaSum, 0, 1, sums[DeltaSum])
+	}
 	vectors.addValues(SquareSums, 0, 1, sums[SquareSums])
 	for segment := range min(len(state.Buffer.Slots), maxSegmentCount) {
 		for _, name := range []string{SlotSums, ParallelSums} {

@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"math"
 	"strconv"
 
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -44,17 +43,8 @@ func (s Sums) HasUpdate(index int) bool { return s[summedFlags] != nil && s[summ
 
 // addValues adds factor times values to the vector with that name, from offset on.
 func (s Sums) addValues(name string, offset int, factor float64, values []float32) {
-	if len(values) == 0 {
-		return
-	}
-	sum := s.AllocateVector(name, offset+len(values))[offset:][:len(values)]
-	if math.Abs(factor) <= math.MaxFloat32 {
-		tensor.Axpy(float32(factor), values, sum)
-		return
-	}
-	// A ratio of squared norms can exceed the range of float32, although its products with values cannot.
-	for index, value := range values {
-		sum[index] += float32(factor * float64(value))
+	if len(values) > 0 {
+		tensor.AxpyWide(factor, values, s.AllocateVector(name, offset+len(values))[offset:][:len(values)])
 	}
 }
 

@@ -27,7 +27,7 @@ func (e *Epoch) computePrior(reader *vectorReader, seed *grouping.Seed, group *G
 	}
 	terms, ownShare := e.listTrunkTerms(seed.ID)
 	if ownShare *= fit.TrunkShare; 1-ownShare < minPriorShare {
-		prior.Prediction = prior.Model
+		prior.Prediction = slices.Clone(prior.Model)
 		return prior
 	}
 	for index := range terms {

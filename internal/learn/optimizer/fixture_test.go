@@ -43,7 +43,7 @@ func newTestGroup(matrixCount int, initialError, clientRate, clientNoise float64
 		getClientRate: func(int, int) float64 { return clientRate },
 		release: &Release{
 			Geometry: geometry, Served: slices.Clone(model), Trailing: slices.Clone(model),
-			Moments: make([]float32, testRowCount), Prior: &Prior{Prediction: model, Model: model},
+			Moments: make([]float32, testRowCount), Prior: &Prior{Prediction: slices.Clone(model), Model: model},
 		},
 	}
 }
@@ -69,7 +69,9 @@ func (g *testGroup) releaseFrom(base []float32, missingMass float64) {
 	g.release.Aggregate = aggregator.Robust{Geometry: geometry, MinReleaseClients: 1}.
 		Release(state, aggregator.Sums{aggregator.DeltaSum: deltaSum, aggregator.SquareSums: squareSums})
 	g.release.Base, g.release.Support = slices.Clone(base), min(g.ReleasedMass, testSupport)
+	prediction := slices.Clone(g.release.Prior.Prediction)
 	g.Release(testSettings, g.release)
+	g.release.Prior.Prediction = prediction
 }
 
 // runReleases releases fresh updates, and returns the final error.

@@ -1,6 +1,10 @@
 package optimizer
 
-import "math"
+import (
+	"math"
+
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
 
 const (
 	// momentMemory is the mass that the second moments remember.
@@ -19,6 +23,7 @@ func (s *State) updateMoments(r *Release) (deltaScale float64) {
 	if mean == 0 {
 		return 0
 	}
+	r.measureInputs()
 	share := r.Mass / (s.MomentMass + r.Mass)
 	for index, row := range r.Geometry.ListRows() {
 		moment := float64(r.SquareSums[index]) / float64(row.End-row.Begin) / mean
@@ -46,9 +51,9 @@ func (r *Release) computeStep(stepSize float64, anchor []float32, priorPrecision
 	r.LimitDominance(factors)
 	step, sumFactor := make([]float32, len(r.Base)), stepSize/r.measureMeanScaling()/r.CoefficientSum
 	for rowIndex, row := range r.Geometry.ListRows() {
-		for index := row.Begin; index < row.End; index++ {
-			force := sumFactor*float64(r.DeltaSum[index]) + priorPrecision*float64(anchor[index]-r.Base[index])
-			step[index] = float32(factors[rowIndex] * force)
+		tensor.AxpyWide(factors[rowIndex]*sumFactor, row.Slice(r.DeltaSum), row.Slice(step))
+		if priorPrecision != 0 {
+			tensor.AxpyWide(factors[rowIndex]*priorPrecision, r.subtract(row, anchor, r.Base), row.Slice(step))
 		}
 	}
 	return step

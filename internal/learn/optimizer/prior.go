@@ -26,6 +26,7 @@ const (
 // moves toward them only as far as its own clients' targets lie in that direction.
 type Prior struct {
 	// Prediction is the model that the other groups predict for this one, and Share is their part of the task, from 0 to 1.
+	// A release overwrites Prediction.
 	Prediction []float32
 	Share      float64
 	// Model is the model that the group is pulled toward: what it has accepted of the predictions. A release modifies it in place.
@@ -42,6 +43,12 @@ type Prior struct {
 	NoiseRatio float64
 }
 
+// takeMovement returns Prediction minus Model, in the memory of Prediction.
+func (p *Prior) takeMovement() []float32 {
+	tensor.Axpy(-1, p.Model, p.Prediction)
+	return p.Prediction
+}
+
 // advancePrior moves the prior's model toward the prediction. It returns the model that this release is pulled toward, its weight, and the movement that the group copies.
 func (r *Release) advancePrior(stepSize, maxRowScale float64) (anchor []float32, precision float64, movement []float32) {
 	prior := r.Prior
@@ -52,16 +59,19 @@ func (r *Release) advancePrior(stepSize, maxRowScale float64) (anchor []float32,
 		if squaredDistance > 0 {
 			precision = min(2*variance/prior.ClientCount/squaredDistance, prior.Precision)
 		}
-		return prior.InitialModel, precision, make([]float32, len(r.Base))
+		clear(prior.Prediction)
+		return prior.InitialModel, precision, prior.Prediction
 	}
-	movement = slices.Clone(prior.Prediction)
-	tensor.Axpy(-1, prior.Model, movement)
+	var trustedShare float64
+	if prior.IsChecked {
+		trustedShare = r.measurePlausibility(stepSize, prior.Prediction)
+	}
+	movement = prior.takeMovement()
 	acceptedShare, _ := r.projectTarget(stepSize, maxRowScale, prior.Model, movement)
 	acceptedShare = min(maxProjectionMultiple*acceptedShare, 1)
 	plausibility := r.measurePlausibility(stepSize, prior.Model)
 	copiedShare := min(maxProjectionMultiple*r.projectStep(stepSize, maxRowScale, movement), plausibility*followedShare*prior.Share*acceptedShare)
 	if prior.IsChecked {
-		trustedShare := r.measurePlausibility(stepSize, prior.Prediction)
 		acceptedShare, copiedShare = max(acceptedShare, trustedShare), max(copiedShare, plausibility*followedShare*prior.Share*trustedShare)
 	}
 	tensor.Axpy(float32(acceptedShare), movement, prior.Model)
@@ -117,16 +127,16 @@ func (r *Release) projectTarget(stepSize, maxRowScale float64, origin, direction
 	for rowIndex, row := range r.Geometry.ListRows() {
 		curvature := float64(r.Moments[rowIndex]) + momentFloor
 		stepFactor := sumFactor / curvature
-		if norm := math.Sqrt(row.ComputeDot(r.DeltaSum, r.DeltaSum)); norm > 0 {
-			stepFactor = min(stepFactor, r.computeMaxRowNorm(row, maxRowScale)/norm)
+		if squaredSum := r.squaredSums[rowIndex]; squaredSum > 0 {
+			stepFactor = min(stepFactor, r.computeMaxRowNorm(rowIndex, row, maxRowScale)/math.Sqrt(squaredSum))
 		}
-		for index := row.Begin; index < row.End; index++ {
-			step, value := stepFactor*float64(r.DeltaSum[index]), float64(direction[index])
-			offset := float64(r.Base[index]-origin[index]) + step
-			offsetProduct, squaredOffset = offsetProduct+curvature*offset*value, squaredOffset+curvature*offset*offset
-			stepProduct, squaredStep = stepProduct+curvature*step*value, squaredStep+curvature*step*step
-			squaredDirection += curvature * value * value
-		}
+		deltaSum, values, offset := row.Slice(r.DeltaSum), row.Slice(direction), r.subtract(row, r.Base, origin)
+		tensor.AxpyWide(stepFactor, deltaSum, offset)
+		offsetProduct += curvature * tensor.DotWide(offset, values)
+		squaredOffset += curvature * tensor.DotWide(offset, offset)
+		stepProduct += curvature * stepFactor * tensor.DotWide(deltaSum, values)
+		squaredStep += curvature * stepFactor * stepFactor * tensor.DotWide(deltaSum, deltaSum)
+		squaredDirection += curvature * tensor.DotWide(values, values)
 	}
 	if squaredDirection == 0 {
 		return 0, 0
@@ -152,8 +162,7 @@ func (r *Release) FollowPrediction(settings Settings) bool {
 	if NewState().updateMoments(r) == 0 {
 		return false
 	}
-	movement := slices.Clone(r.Prior.Prediction)
-	tensor.Axpy(-1, r.Prior.Model, movement)
+	movement := r.Prior.takeMovement()
 	// The other groups apply their step size at a gain of about a half.
 	share := min(r.projectStep(max(settings.InitialStepSize, r.TaskStepSize/2), r.computeMaxRowScale(1), movement), 1)
 	if math.IsNaN(share) || share < minPredictionShare {
@@ -168,7 +177,7 @@ func (r *Release) FollowPrediction(settings Settings) bool {
 // measureSpread returns the variance of the clients' targets, and the squared distance of model from Base.
 func (r *Release) measureSpread(stepSize float64, model []float32) (variance, squaredDistance float64) {
 	for index, row := range r.Geometry.ListRows() {
-		variance += (float64(r.SquareSums[index]) - row.ComputeDot(r.DeltaSum, r.DeltaSum)/r.CoefficientSum) / r.CoefficientSum
+		variance += (float64(r.SquareSums[index]) - r.squaredSums[index]/r.CoefficientSum) / r.CoefficientSum
 		squaredDistance += float64(r.Moments[index]) * float64(min(tensor.SquaredDistance(model[row.Begin:row.End], r.Base[row.Begin:row.End]), math.MaxFloat32))
 	}
 	return stepSize * stepSize * max(variance, 0), squaredDistance

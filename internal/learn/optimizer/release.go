@@ -41,6 +41,25 @@ type Release struct {
 
 	// These are the multiples of the recent velocity and of Lead that this release adds to the target.
 	velocityFactor, leadFactor float32
+	// squaredSums holds the squared norm of each row of DeltaSum, and baseScale is the root mean square of Base.
+	squaredSums []float64
+	baseScale   float64
+	// These hold a part of a vector. A pass takes several steps on one part, while that is in the cache.
+	difference, change []float32
+}
+
+func (r *Release) measureInputs() {
+	r.squaredSums, r.baseScale = make([]float64, r.Geometry.CountRows()), r.Geometry.MeasureScale(r.Base)
+	for index, row := range r.Geometry.ListRows() {
+		r.squaredSums[index] = row.ComputeDot(r.DeltaSum, r.DeltaSum)
+	}
+}
+
+// subtract returns a part of left minus right, which is valid until the next call.
+func (r *Release) subtract(part tensor.Span, left, right []float32) []float32 {
+	r.difference = append(r.difference[:0], part.Slice(left)...)
+	tensor.Axpy(-1, part.Slice(right), r.difference)
+	return r.difference
 }
 
 // Release takes the step of the aggregated updates.
@@ -70,7 +89,9 @@ func (s *State) Release(settings Settings, r *Release) {
 		step := r.computeStep(stepSize, anchor, priorPrecision)
 		r.limitStep(step, stepSize, gain, staleness/r.Mass, s.Expansion)
 		r.limitPriorMovement(step, priorMovement)
-		tensor.Scale(s.getBackoffFactor(), step)
+		if s.Backoff > 0 {
+			tensor.Scale(s.getBackoffFactor(), step)
+		}
 		if s.Displaced {
 			r.advanceBase(step)
 		}
@@ -81,8 +102,9 @@ func (s *State) Release(settings Settings, r *Release) {
 			}
 		}
 		cosine := seenShare * r.measureCosine(step, gain)
-		r.moveModel(step, priorMovement, float32(gain))
-		r.restartMomentum(cosine, r.Mass/staleness)
+		// The momentum restarts as far as the step reverses it. Otherwise one overshoot would raise
+		// the damping in every later release, while the momentum holds the model away from the optimum.
+		r.moveModel(step, priorMovement, float32(gain), float32(r.Mass/staleness*math.Pow(min(cosine, 0), 4)))
 		s.adaptToCosine(settings, r, cosine, staleness)
 	}
 	s.ReleasedMass, s.LastReleaseMass, s.Displaced = s.ReleasedMass+r.Mass, r.Mass, false
@@ -104,15 +126,15 @@ func (r *Release) advanceBase(step []float32) {
 func (r *Release) restoreDominanceLimit(step, priorMovement []float32, gain float32) (isChanged bool) {
 	stepFactors, factors := make([]float64, r.Geometry.CountRows()), make([]float64, r.Geometry.CountRows())
 	for rowIndex, row := range r.Geometry.ListRows() {
-		squaredSum, squaredChange := row.ComputeDot(r.DeltaSum, r.DeltaSum), 0.0
+		squaredSum := r.squaredSums[rowIndex]
 		if squaredSum == 0 {
 			continue
 		}
-		for index := row.Begin; index < row.End; index++ {
-			// A tiny change is lost in the rounding of a large parameter.
-			change := float64(r.Served[index]+r.computeChange(index, step, priorMovement, gain)-r.Served[index]) / float64(gain)
-			squaredChange += change * change
-		}
+		// A tiny change is lost in the rounding of a large parameter.
+		change, _ := r.computeChange(row, step, priorMovement, gain)
+		tensor.Axpy(1, row.Slice(r.Served), change)
+		tensor.Axpy(-1, row.Slice(r.Served), change)
+		squaredChange := tensor.DotWide(change, change) / float64(gain) / float64(gain)
 		stepFactors[rowIndex] = math.Sqrt(row.ComputeDot(step, step) / squaredSum)
 		factors[rowIndex] = min(stepFactors[rowIndex], math.Sqrt(squaredChange/squaredSum))
 	}
@@ -127,23 +149,33 @@ func (r *Release) restoreDominanceLimit(step, priorMovement []float32, gain floa
 	return isChanged
 }
 
-func (r *Release) computeVelocity(index int) float32 {
-	return (r.Base[index] - r.Trailing[index]) / trailLength
-}
-
-// computeChange returns the move of one parameter of Served: by gain toward the target, which is Base plus step, the momentum and Lead.
-func (r *Release) computeChange(index int, step, priorMovement []float32, gain float32) float32 {
-	offset := r.Base[index] - r.Served[index] + step[index] + r.velocityFactor*r.computeVelocity(index)
+// computeChange returns the move of a part of Served: by gain toward the target, which is Base plus step, the momentum and Lead.
+// movement is that part of Base minus Trailing. Both are valid until the next call.
+func (r *Release) computeChange(part tensor.Span, step, priorMovement []float32, gain float32) (change, movement []float32) {
+	r.change = append(r.change[:0], r.subtract(part, r.Base, r.Served)...)
+	change, movement = r.change, r.subtract(part, r.Base, r.Trailing)
+	tensor.Axpy(1, part.Slice(step), change)
+	tensor.Axpy(r.velocityFactor/trailLength, movement, change)
 	if r.Lead != nil {
-		offset += r.leadFactor * r.Lead[index]
+		tensor.Axpy(r.leadFactor, part.Slice(r.Lead), change)
 	}
-	return gain*offset + priorMovement[index]
+	tensor.Scale(gain, change)
+	tensor.Axpy(1, part.Slice(priorMovement), change)
+	return change, movement
 }
 
-func (r *Release) moveModel(step, priorMovement []float32, gain float32) {
-	for index := range r.Base {
-		r.Served[index] += r.computeChange(index, step, priorMovement, gain)
-		r.Trailing[index] += gain*r.computeVelocity(index) + priorMovement[index]
+// moveModel also forgets restartShare of the recent movement.
+func (r *Release) moveModel(step, priorMovement []float32, gain, restartShare float32) {
+	const partLength = 1024
+	for begin := 0; begin < len(r.Base); begin += partLength {
+		part := tensor.Span{Begin: begin, End: min(begin+partLength, len(r.Base))}
+		change, movement := r.computeChange(part, step, priorMovement, gain)
+		tensor.Axpy(1, change, part.Slice(r.Served))
+		trailing := part.Slice(r.Trailing)
+		tensor.Axpy(gain/trailLength, movement, trailing)
+		tensor.Axpy(1, part.Slice(priorMovement), trailing)
+		tensor.Scale(1-restartShare, trailing)
+		tensor.Axpy(restartShare, part.Slice(r.Base), trailing)
 	}
 }
 
@@ -151,23 +183,12 @@ func (r *Release) moveModel(step, priorMovement []float32, gain float32) {
 func (r *Release) measureCosine(step []float32, gain float64) float64 {
 	var product, squaredStep, squaredMovement float64
 	for rowIndex, row := range r.Geometry.ListRows() {
-		curvature := r.getCurvature(rowIndex)
-		for index := row.Begin; index < row.End; index++ {
-			value, movement := float64(step[index]), float64(r.Base[index]-r.Trailing[index])
-			product += curvature * value * movement
-			squaredStep += curvature * value * value
-			squaredMovement += curvature * movement * movement
-		}
+		curvature, values, movement := r.getCurvature(rowIndex), row.Slice(step), r.subtract(row, r.Base, r.Trailing)
+		product += curvature * tensor.DotWide(values, movement)
+		squaredStep += curvature * tensor.DotWide(values, values)
+		squaredMovement += curvature * tensor.DotWide(movement, movement)
 	}
 	// A movement far smaller than the step can be a rounding error, whose direction means nothing.
 	squaredMovement += minSquaredMovement * gain * gain * squaredStep
 	return product / math.Sqrt(max(squaredStep*squaredMovement, math.SmallestNonzeroFloat64))
-}
-
-// restartMomentum forgets the recent movement as far as the step reverses it. Otherwise one overshoot would raise
-// the damping in every later release, while the momentum holds the model away from the optimum.
-func (r *Release) restartMomentum(cosine, freshShare float64) {
-	share := float32(freshShare * math.Pow(min(cosine, 0), 4))
-	tensor.Scale(1-share, r.Trailing)
-	tensor.Axpy(share, r.Base, r.Trailing)
 }

@@ -20,31 +20,31 @@ const (
 // spectrum is a matrix with its largest singular values, from randomized subspace iteration
 // (Halko, Martinsson and Tropp). It is exact for a matrix whose rank is less than maxRank - oversampling.
 type spectrum struct {
-	// rows share the matrix's memory.
-	rows [][]float32
-	// basis holds orthonormal or zero vectors, and projections the product of the matrix with each of them.
-	basis, projections [][]float32
+	matrix                      []float32
+	rowCount, columnCount, rank int
+	// basis has rank orthonormal or zero rows, and projections is the product of matrix with its transpose.
+	basis, projections []float32
 	// values are in ascending order. Column i of vectors is the right singular vector of values[i], in basis.
 	values  []float64
 	vectors mat.Dense
 }
 
-// computeSpectrum returns nil if the squares of matrix are outside the range of float32.
+// computeSpectrum returns nil if the squares of matrix are outside the range of float32. The result shares matrix.
 func computeSpectrum(matrix []float32, columnCount int) *spectrum {
-	s := &spectrum{rows: slices.Collect(slices.Chunk(matrix, columnCount))}
-	random := rand.New(rand.NewPCG(1, 1))
-	for range min(maxRank, len(s.rows), columnCount) {
-		s.basis = append(s.basis, make([]float32, columnCount))
-		s.projections = append(s.projections, tensor.DrawNormal(random, len(s.rows), 1))
+	s := &spectrum{matrix: matrix, rowCount: len(matrix) / columnCount, columnCount: columnCount}
+	s.rank = min(maxRank, s.rowCount, columnCount)
+	s.basis, s.projections = make([]float32, s.rank*columnCount), make([]float32, s.rowCount*s.rank)
+	random := rand.NewPCG(1, 1)
+	for index := range s.projections {
+		s.projections[index] = float32(int32(random.Uint64()))
 	}
 	s.refineBasis()
 	s.refineBasis()
 
-	gram := mat.NewSymDense(len(s.basis), nil)
-	for left, projection := range s.projections {
-		for right := range left + 1 {
-			gram.SetSym(left, right, float64(tensor.Dot(projection, s.projections[right])))
-		}
+	products, gram := make([]float32, s.rank*s.rank), mat.NewSymDense(s.rank, nil)
+	tensor.AddProduct(products, s.transposeProjections(), s.projections, s.rank)
+	for index, product := range products {
+		gram.SetSym(index/s.rank, index%s.rank, float64(product))
 	}
 	var eigen mat.EigenSym
 	if trace := gram.Trace(); !(trace > 0 && trace < math.MaxFloat32) || !eigen.Factorize(gram, true) {
@@ -57,24 +57,23 @@ func computeSpectrum(matrix []float32, columnCount int) *spectrum {
 	return s
 }
 
-// visitPairs calls visit for each row and each vector of basis.
-func (s *spectrum) visitPairs(visit func(row, vector []float32, projection *float32)) {
-	for rowIndex, row := range s.rows {
-		for index, vector := range s.basis {
-			visit(row, vector, &s.projections[index][rowIndex])
-		}
-	}
+func (s *spectrum) transposeProjections() tensor.Strided {
+	return tensor.Strided{Values: s.projections, RowStride: 1, ColumnStride: s.rank}
 }
 
 // refineBasis is one step of subspace iteration.
 func (s *spectrum) refineBasis() {
-	orthonormalize(s.projections)
-	for _, vector := range s.basis {
-		clear(vector)
+	// At norm 1, the squares of the basis are in the range of those of the matrix.
+	tensor.Scale(float32(1/math.Sqrt(float64(tensor.Dot(s.projections, s.projections)))), s.projections)
+	clear(s.basis)
+	tensor.AddProduct(s.basis, s.transposeProjections(), s.matrix, s.columnCount)
+	orthonormalize(slices.Collect(slices.Chunk(s.basis, s.columnCount)))
+	transposed := make([]float32, len(s.basis))
+	for index, value := range s.basis {
+		transposed[index%s.columnCount*s.rank+index/s.columnCount] = value
 	}
-	s.visitPairs(func(row, vector []float32, projection *float32) { tensor.Axpy(*projection, row, vector) })
-	orthonormalize(s.basis)
-	s.visitPairs(func(row, vector []float32, projection *float32) { *projection = tensor.Dot(row, vector) })
+	clear(s.projections)
+	tensor.AddProduct(s.projections, tensor.Strided{Values: s.matrix, RowStride: s.columnCount, ColumnStride: 1}, transposed, s.rank)
 }
 
 // orthonormalize is Gram-Schmidt with reorthogonalization. A vector that depends on the earlier ones becomes zero.
@@ -102,21 +101,19 @@ func (s *spectrum) getLargestValue() float64 { return s.values[len(s.values)-1] 
 func (s *spectrum) clipValues(limit float64) {
 	// The values that were not computed can be as large as the smallest accurate one, so the whole matrix is then scaled.
 	level := limit
-	if len(s.basis) < min(len(s.rows), len(s.rows[0])) {
+	if s.rank < min(s.rowCount, s.columnCount) {
 		level = max(limit, s.values[oversampling])
 	}
 	var weighted, removal mat.Dense
 	weighted.Apply(func(_, column int, value float64) float64 { return value * (1 - level/max(s.values[column], level)) }, &s.vectors)
 	removal.Mul(&weighted, s.vectors.T())
-	basis := slices.Clone(s.basis)
-	for index := range basis {
-		s.basis[index] = make([]float32, len(basis[index]))
-		for other, vector := range basis {
-			tensor.Axpy(float32(removal.At(index, other)), vector, s.basis[index])
-		}
+	factors, removed := make([]float32, s.rank*s.rank), make([]float32, len(s.basis))
+	for index := range factors {
+		factors[index] = -float32(removal.At(index/s.rank, index%s.rank))
 	}
-	s.visitPairs(func(row, vector []float32, projection *float32) { tensor.Axpy(-*projection, vector, row) })
-	for _, row := range s.rows {
-		tensor.Scale(float32(limit/level), row)
+	tensor.AddProduct(removed, tensor.Strided{Values: factors, RowStride: s.rank, ColumnStride: 1}, s.basis, s.columnCount)
+	tensor.AddProduct(s.matrix, tensor.Strided{Values: s.projections, RowStride: s.rank, ColumnStride: 1}, removed, s.columnCount)
+	if level > limit {
+		tensor.Scale(float32(limit/level), s.matrix)
 	}
 }

@@ -29,19 +29,19 @@ func (r *Release) limitStep(step []float32, stepSize, gain, releaseCount, expans
 // quadratic, and a saturated unit sends no delta that would reverse its step.
 func (r *Release) limitRows(step []float32, gain float64) {
 	maxScale := r.computeMaxRowScale(gain)
-	for _, row := range r.Geometry.ListRows() {
-		if norm, maxNorm := math.Sqrt(row.ComputeDot(step, step)), r.computeMaxRowNorm(row, maxScale); norm > maxNorm {
+	for index, row := range r.Geometry.ListRows() {
+		if norm, maxNorm := math.Sqrt(row.ComputeDot(step, step)), r.computeMaxRowNorm(index, row, maxScale); norm > maxNorm {
 			tensor.Scale(float32(maxNorm/norm), step[row.Begin:row.End])
 		}
 	}
 }
 
 func (r *Release) computeMaxRowScale(gain float64) float64 {
-	return maxRowChange * min(1/gain, maxWidening) * max(r.Geometry.GetInitialScale(), r.Geometry.MeasureScale(r.Base))
+	return maxRowChange * min(1/gain, maxWidening) * max(r.Geometry.GetInitialScale(), r.baseScale)
 }
 
-func (r *Release) computeMaxRowNorm(row tensor.Span, maxScale float64) float64 {
-	return max(maxScale*math.Sqrt(float64(row.End-row.Begin)), stableStepSize*math.Sqrt(row.ComputeDot(r.DeltaSum, r.DeltaSum))/r.CoefficientSum)
+func (r *Release) computeMaxRowNorm(rowIndex int, row tensor.Span, maxScale float64) float64 {
+	return max(maxScale*math.Sqrt(float64(row.End-row.Begin)), stableStepSize*math.Sqrt(r.squaredSums[rowIndex])/r.CoefficientSum)
 }
 
 // limitSingularValues bounds the spectral norm of each tensor's step.
@@ -58,13 +58,12 @@ func (r *Release) limitSingularValues(step []float32, stepSize, radiusFactor flo
 		return
 	}
 	relativeRadius := trustRadius * radiusFactor / float64(max(r.Geometry.CountMatrices(), 1))
-	modelScale := r.Geometry.MeasureScale(r.Base)
 	for matrix := range r.Geometry.ListTensors() {
 		values := step[matrix.Begin:matrix.End]
 		shapeFactor := 1/math.Sqrt(float64(matrix.ColumnCount)) + 1/math.Sqrt(float64(len(values)/matrix.ColumnCount))
 		norm := math.Sqrt(matrix.ComputeDot(r.Base, r.Base))
 		if matrix.StartsAtZero {
-			norm = max(norm, modelScale*math.Sqrt(float64(len(values))))
+			norm = max(norm, r.baseScale*math.Sqrt(float64(len(values))))
 		}
 		radius := relativeRadius * shapeFactor * norm
 		// The Frobenius norm bounds the spectral norm.

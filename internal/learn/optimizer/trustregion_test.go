@@ -51,7 +51,7 @@ func TestMatrixThatStartsAtZeroHasTheModelsScale(t *testing.T) {
 	geometry.AddTensor(0, []int{2, 2}, base[:4])
 	geometry.AddTensor(4, []int{2, 2}, base[4:])
 	step := []float32{10, 0, 0, 0, 10, 0, 0, 0}
-	(&Release{Geometry: geometry, Base: base}).limitSingularValues(step, 1000, 1)
+	(&Release{Geometry: geometry, Base: base, baseScale: geometry.MeasureScale(base)}).limitSingularValues(step, 1000, 1)
 	expectWithin(t, "the ratio of the steps", float64(step[4]/step[0]), 0.7, 0.71)
 }
 
@@ -91,6 +91,7 @@ func TestNeitherPreconditionerNorClippingMakesAClientDominant(t *testing.T) {
 	aggregate := aggregator.Robust{Geometry: geometry, MinReleaseClients: clientCount}.
 		Release(state, aggregator.Sums{aggregator.DeltaSum: slices.Clone(step), aggregator.SlotSums: slotSums})
 	release := &Release{Aggregate: aggregate, Geometry: geometry, Base: base, Served: base, Trailing: base, Moments: []float32{1.25, 1.25, 1.25, 1.25, 0}, Prior: &Prior{Model: base}}
+	release.measureInputs()
 	release.limitStep(step, 20, 1, 1, 0)
 	release.restoreDominanceLimit(step, make([]float32, len(step)), 1)
 	for name, step := range map[string][]float32{"clipped": step, "preconditioned": release.computeStep(1, release.Prior.Model, 0)} {

@@ -11,6 +11,9 @@ import (
 // That takes a quarter of the time on the path of an upload, and halves its cosine with a signature.
 const sampleLength, sampleStride = 128, 512
 
+// prefetchRunCount is the number of sampled runs by which a prefetch precedes its use.
+const prefetchRunCount = 4
+
 // SketchGradient returns the signature that a client computes from its flattened gradient.
 func (t *Task) SketchGradient(gradient []float32) []float32 {
 	sketch := make([]float32, t.SignatureSize)
@@ -28,18 +31,19 @@ func (t *Task) SketchUpdate(update *Update) []float32 {
 		switch delta := update.deltas[tensorIndex].(type) {
 		case tensor.Floats:
 			visitSample(0, delta.Len(), func(offset, length, termIndex int) {
-				delta.DecodeRange(buffer[:length], offset)
-				addTerms(sketch, buffer[:length], terms[termIndex:])
+				delta.PrefetchRange(offset+prefetchRunCount*sampleStride, sampleLength)
+				// Most rows of an embedding's delta are zero.
+				if delta.DecodeRange(buffer[:length], offset); tensor.Measure(buffer[:length]).MaxMagnitude != 0 {
+					addTerms(sketch, buffer[:length], terms[termIndex:])
+				}
 			})
 		case *tensor.Packed:
-			prefetchSample := func(begin, end int) bool {
-				sampled := terms[countSampled(begin):countSampled(end)]
-				tensor.Prefetch(sampled)
-				return len(sampled) > 0
-			}
-			delta.VisitSelectedValues(prefetchSample, func(begin int, values []float32) {
-				visitSample(begin, begin+len(values), func(offset, length, termIndex int) {
-					addTerms(sketch, values[offset-begin:][:length], terms[termIndex:])
+			delta.VisitBlocks(func(block, upcoming tensor.Span, decode func(tensor.Span) []float32) {
+				if sampled := terms[countSampled(upcoming.Begin):countSampled(upcoming.End)]; len(sampled) > 0 {
+					tensor.Prefetch(sampled)
+				}
+				visitSample(block.Begin, block.End, func(offset, length, termIndex int) {
+					addTerms(sketch, decode(tensor.Span{Begin: offset, End: offset + length}), terms[termIndex:])
 				})
 			})
 		}
@@ -88,6 +92,15 @@ type sketchTerm struct {
 }
 
 func addTerms(sketch, values []float32, terms []sketchTerm) {
+	// A load of a sum can wait for the addresses of all earlier stores, so those are loaded first.
+	for ; len(values) >= 4 && len(terms) >= 4; values, terms = values[4:], terms[4:] {
+		sum0, sum1, sum2, sum3 := &sketch[terms[0].bucket], &sketch[terms[1].bucket], &sketch[terms[2].bucket], &sketch[terms[3].bucket]
+		term0, term1, term2, term3 := terms[0].weight*values[0], terms[1].weight*values[1], terms[2].weight*values[2], terms[3].weight*values[3]
+		*sum0 += term0
+		*sum1 += term1
+		*sum2 += term2
+		*sum3 += term3
+	}
 	for i, term := range terms[:len(values)] {
 		sketch[term.bucket] += term.weight * values[i]
 	}

@@ -37,30 +37,31 @@ type deltaView interface {
 
 // VisitValues calls visit for decoded runs of the delta, outside which it is zero. It leaves out the running statistics.
 func (u *Update) VisitValues(visit func(offset int, values []float32)) {
-	u.VisitValuesWithPrefetch(nil, visit)
+	for index, target := range u.tensors {
+		if !target.isStatistic {
+			u.deltas[index].VisitValues(func(offset int, values []float32) { visit(target.begin+offset, values) })
+		}
+	}
 }
 
-// VisitValuesWithPrefetch is VisitValues that prefetches the part of sum which corresponds to each run of a packed tensor.
-// sum is nil, or has ParameterCount elements.
-func (u *Update) VisitValuesWithPrefetch(sum []float32, visit func(offset int, values []float32)) {
+// AddRows is geometry.AddRows for each run of VisitValues. geometry must be that of the task.
+func (u *Update) AddRows(geometry *tensor.Geometry, sum, squareSums []float32, coefficient float32) {
 	for index, target := range u.tensors {
-		visitRun := func(offset int, values []float32) { visit(target.begin+offset, values) }
 		switch packed, isPacked := u.deltas[index].(*tensor.Packed); {
 		case target.isStatistic:
-		case isPacked && sum != nil:
-			packed.VisitSelectedValues(func(begin, end int) bool {
-				tensor.Prefetch(sum[target.begin:][begin:end])
-				return true
-			}, visitRun)
+		case isPacked:
+			packed.AddRows(geometry, sum, squareSums, coefficient, target.begin)
 		default:
-			u.deltas[index].VisitValues(visitRun)
+			u.deltas[index].VisitValues(func(offset int, values []float32) {
+				geometry.AddRows(sum, squareSums, coefficient, target.begin+offset, values)
+			})
 		}
 	}
 }
 
 // AddTo adds coefficient times the values of VisitValues to sum, which must have ParameterCount elements.
 func (u *Update) AddTo(sum []float32, coefficient float32) {
-	u.VisitValuesWithPrefetch(sum, func(offset int, values []float32) { tensor.Axpy(coefficient, values, sum[offset:][:len(values)]) })
+	u.VisitValues(func(offset int, values []float32) { tensor.Axpy(coefficient, values, sum[offset:][:len(values)]) })
 }
 
 // AddStatisticsTo adds the deltas of the running statistics to sum, consecutively.

@@ -127,6 +127,14 @@ func (v *Floats) readChunk(buffer *[chunkLength]float32, offset int) []float32 {
 	return chunk
 }
 
+// PrefetchRange starts to load length values from index offset on, if the tensor has them.
+func (v *Floats) PrefetchRange(offset, length int) {
+	if offset+length <= v.length {
+		size := len(v.Data) / v.length
+		Prefetch(v.Data[size*offset:][:size*length])
+	}
+}
+
 // DecodeRange fills destination with the values from index offset on.
 func (v *Floats) DecodeRange(destination []float32, offset int) {
 	end := offset + len(destination)

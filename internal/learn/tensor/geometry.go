@@ -28,6 +28,9 @@ func (s Span) ComputeDot(left, right []float32) float64 {
 	return float64(Dot(left[s.Begin:s.End], right[s.Begin:s.End]))
 }
 
+// Slice returns the part of a parameter vector within s.
+func (s Span) Slice(vector []float32) []float32 { return vector[s.Begin:s.End] }
+
 // Matrix is an optimized tensor. A vector is a matrix of one row.
 type Matrix struct {
 	Span
@@ -97,8 +100,7 @@ func (g *Geometry) ListTensors() iter.Seq[Matrix] {
 // values is the part of a delta that starts at offset.
 func (g *Geometry) AddSquares(sums []float32, offset int, values []float32) {
 	end := offset + len(values)
-	first := sort.Search(len(g.tensors), func(index int) bool { return g.tensors[index].End > offset })
-	for _, rows := range g.tensors[first:] {
+	for _, rows := range g.tensors[g.findTensor(offset):] {
 		if rows.Begin >= end {
 			return
 		}
@@ -114,6 +116,17 @@ func (g *Geometry) AddSquares(sums []float32, offset int, values []float32) {
 			begin, row = begin+len(part), row+rowCount
 		}
 	}
+}
+
+// AddRows adds coefficient times values, the part of a delta that starts at offset, to sum. It calls AddSquares with squareSums.
+func (g *Geometry) AddRows(sum, squareSums []float32, coefficient float32, offset int, values []float32) {
+	Axpy(coefficient, values, sum[offset:][:len(values)])
+	g.AddSquares(squareSums, offset, values)
+}
+
+// findTensor returns the index of the first tensor that ends after offset.
+func (g *Geometry) findTensor(offset int) int {
+	return sort.Search(len(g.tensors), func(index int) bool { return g.tensors[index].End > offset })
 }
 
 // ComputeMean returns the mean, over the parameters, of a function of their row.

@@ -43,6 +43,22 @@ func Dot(a, b []float32) float32 {
 	return dot(a, b)
 }
 
+// DotWide is Dot for values whose products can be outside the range of float32.
+func DotWide(a, b []float32) (sum float64) {
+	// Products that have underflowed are negligible in a sum of this magnitude.
+	const minMagnitude = 0x1p-100
+	if narrow := float64(Dot(a, b)); minMagnitude <= math.Abs(narrow) && math.Abs(narrow) <= math.MaxFloat32 {
+		return narrow
+	}
+	if Measure(a).MaxMagnitude == 0 || Measure(b).MaxMagnitude == 0 {
+		return 0
+	}
+	for i, value := range a {
+		sum += float64(value) * float64(b[i])
+	}
+	return sum
+}
+
 // The dimensions of a Tile. Its 12 sums and 4 operands fill the AVX2 registers.
 const (
 	TileRows    = 3
@@ -86,6 +102,17 @@ func SquaredDistance(a, b []float32) float32 {
 func Axpy(alpha float32, x, y []float32) {
 	checkLengths(len(x), len(y))
 	axpy(alpha, x, y)
+}
+
+// AxpyWide is Axpy for an alpha that can be outside the range of float32, although its products with x are not.
+func AxpyWide(alpha float64, x, y []float32) {
+	if magnitude := math.Abs(alpha); 0x1p-126 <= magnitude && magnitude <= math.MaxFloat32 {
+		Axpy(float32(alpha), x, y)
+		return
+	}
+	for i, value := range x {
+		y[i] += float32(alpha * float64(value))
+	}
 }
 
 // Prefetch starts to load x into the CPU's cache. The CPU cannot predict the rows that a sparse delta touches.

@@ -176,6 +176,36 @@ func decodeOffsets(values []float32, blocks []byte, reference []float32) {
 	decodeOffsetsAVX2(&values[0], &blocks[0], &reference[0], len(values)/roundedBlockLength)
 }
 
+// addProductPrefix is AddProduct for the leading rows of sum, and returns their count.
+func addProductPrefix(sum []float32, left Strided, right []float32, columnCount int) int {
+	if !hasAVX2 {
+		return 0
+	}
+	rowCount := len(sum) / columnCount &^ (productTileRows - 1)
+	for row := 0; row < rowCount; row += productTileRows {
+		for column := 0; column < columnCount; column += productTileColumns {
+			addProductTileAVX2(&sum[row*columnCount+column], &left.Values[row*left.RowStride], &right[column],
+				left.RowStride, left.ColumnStride, columnCount, len(right)/columnCount, min(productTileColumns, columnCount-column))
+		}
+	}
+	return rowCount
+}
+
+func addBlocks(sum, squares []float32, batch *blockBatch, coefficient float32) {
+	if countVectorized(batch.blockLength) == 0 {
+		addBlocksPortable(sum, squares, batch, coefficient)
+		return
+	}
+	addBlocksAVX2(&sum[0], &squares[0], &batch.integers[0], &batch.scales[0], &batch.indexes[0],
+		len(batch.scales), batch.blockLength, batch.stride, coefficient)
+}
+
+//go:noescape
+func addProductTileAVX2(sum, left, right *float32, rowStride, innerStride, columnCount, innerCount, tileColumnCount int)
+
+//go:noescape
+func addBlocksAVX2(sum, squares, integers, scales *float32, indexes *int32, blockCount, blockLength, stride int, coefficient float32)
+
 //go:noescape
 func encodeOffsetsAVX2(blocks *byte, values, reference *float32, blockCount int, counter uint32)
 

@@ -1,6 +1,7 @@
 //go:build !purego
 
 #include "textflag.h"
+#include "go_asm.h"
 
 // In every kernel, AX is the element index and CX the element count (of one row, if there are rows).
 
@@ -437,4 +438,131 @@ loop:
 	ADDQ       $64, SI
 	CMPQ       SI, CX
 	JLT        loop
+	RET
+
+// The 8 lanes from index 16 - n on are a mask of the first n.
+DATA laneMasks<>+0(SB)/8, $-1
+DATA laneMasks<>+8(SB)/8, $-1
+DATA laneMasks<>+16(SB)/8, $-1
+DATA laneMasks<>+24(SB)/8, $-1
+DATA laneMasks<>+32(SB)/8, $-1
+DATA laneMasks<>+40(SB)/8, $-1
+DATA laneMasks<>+48(SB)/8, $-1
+DATA laneMasks<>+56(SB)/8, $-1
+GLOBL laneMasks<>(SB), RODATA|NOPTR, $128
+
+// LOCATE_MASK sets AX to the address of the mask of the first COUNT lanes.
+#define LOCATE_MASK(COUNT) \
+	LEAQ laneMasks<>+64(SB), AX \
+	SHLQ $2, COUNT              \
+	SUBQ COUNT, AX
+
+#define PRODUCT_STEP(FACTOR, LOW, HIGH) \
+	VBROADCASTSS FACTOR, Y10   \
+	VFMADD231PS  Y8, Y10, LOW  \
+	VFMADD231PS  Y9, Y10, HIGH
+
+#define ADD_PRODUCT_ROW(LOW, HIGH) \
+	VMASKMOVPS (DI), Y14, Y8     \
+	VMASKMOVPS 32(DI), Y15, Y9   \
+	VADDPS     Y8, LOW, LOW      \
+	VADDPS     Y9, HIGH, HIGH    \
+	VMASKMOVPS LOW, Y14, (DI)    \
+	VMASKMOVPS HIGH, Y15, 32(DI) \
+	ADDQ       R10, DI
+
+// func addProductTileAVX2(sum, left, right *float32, rowStride, innerStride, columnCount, innerCount, tileColumnCount int)
+TEXT ·addProductTileAVX2(SB), NOSPLIT, $0-64
+	VZEROALL
+	MOVQ    sum+0(FP), DI
+	MOVQ    left+8(FP), SI
+	MOVQ    right+16(FP), DX
+	MOVQ    rowStride+24(FP), R8
+	MOVQ    innerStride+32(FP), R9
+	MOVQ    columnCount+40(FP), R10
+	MOVQ    innerCount+48(FP), CX
+	MOVQ    tileColumnCount+56(FP), BX
+	LOCATE_MASK(BX)
+	VMOVUPS (AX), Y14
+	VMOVUPS 32(AX), Y15
+	SHLQ    $2, R8
+	SHLQ    $2, R9
+	SHLQ    $2, R10
+	LEAQ    (R8)(R8*2), R11
+
+loop:
+	VMASKMOVPS (DX), Y14, Y8
+	VMASKMOVPS 32(DX), Y15, Y9
+	PRODUCT_STEP((SI), Y0, Y1)
+	PRODUCT_STEP((SI)(R8*1), Y2, Y3)
+	PRODUCT_STEP((SI)(R8*2), Y4, Y5)
+	PRODUCT_STEP((SI)(R11*1), Y6, Y7)
+	ADDQ       R9, SI
+	ADDQ       R10, DX
+	DECQ       CX
+	JNZ        loop
+	ADD_PRODUCT_ROW(Y0, Y1)
+	ADD_PRODUCT_ROW(Y2, Y3)
+	ADD_PRODUCT_ROW(Y4, Y5)
+	ADD_PRODUCT_ROW(Y6, Y7)
+	VZEROUPPER
+	RET
+
+// func addBlocksAVX2(sum, squares, integers, scales *float32, indexes *int32, blockCount, blockLength, stride int, coefficient float32)
+TEXT ·addBlocksAVX2(SB), NOSPLIT, $0-68
+	MOVQ         sum+0(FP), R8
+	MOVQ         squares+8(FP), R9
+	MOVQ         integers+16(FP), SI
+	MOVQ         scales+24(FP), R12
+	MOVQ         indexes+32(FP), R11
+	MOVQ         blockCount+40(FP), DX
+	MOVQ         blockLength+48(FP), CX
+	MOVQ         stride+56(FP), R10
+	VBROADCASTSS coefficient+64(FP), Y7
+	MOVQ         CX, BX
+	ANDQ         $7, BX
+	LOCATE_MASK(BX)
+	VMOVUPS      (AX), Y5
+	MOVQ         CX, BX
+	ANDQ         $-8, BX
+
+block:
+	MOVL         (R11), DI
+	IMULQ        CX, DI
+	LEAQ         (R8)(DI*4), DI
+	MOVL         (4*const_prefetchBlockCount)(R11), R13
+	IMULQ        CX, R13
+	LEAQ         (R8)(R13*4), R13
+	VBROADCASTSS (R12), Y6
+	VXORPS       Y0, Y0, Y0
+	XORQ         AX, AX
+
+loop:
+	PREFETCHT0  (R13)(AX*4)
+	VMULPS      (SI)(AX*4), Y6, Y2
+	VFMADD231PS Y2, Y2, Y0
+	VFMADD213PS (DI)(AX*4), Y7, Y2
+	VMOVUPS     Y2, (DI)(AX*4)
+	ADDQ        $8, AX
+	CMPQ        AX, BX
+	JLT         loop
+	CMPQ        AX, CX
+	JEQ         next
+	VMASKMOVPS  (SI)(AX*4), Y5, Y2
+	VMASKMOVPS  (DI)(AX*4), Y5, Y3
+	VMULPS      Y2, Y6, Y2
+	VFMADD231PS Y2, Y2, Y0
+	VFMADD213PS Y3, Y7, Y2
+	VMASKMOVPS  Y2, Y5, (DI)(AX*4)
+
+next:
+	FOLD(VADDPS, Y0, X0)
+	VMOVSS X0, (R9)
+	LEAQ   (SI)(R10*4), SI
+	ADDQ   $4, R9
+	ADDQ   $4, R11
+	ADDQ   $4, R12
+	DECQ   DX
+	JNZ    block
+	VZEROUPPER
 	RET

@@ -46,4 +46,10 @@ func decodeOffsets(values []float32, blocks []byte, reference []float32) {
 	decodeOffsetsPortable(values, blocks, reference)
 }
 
+func addProductPrefix([]float32, Strided, []float32, int) int { return 0 }
+
+func addBlocks(sum, squares []float32, batch *blockBatch, coefficient float32) {
+	addBlocksPortable(sum, squares, batch, coefficient)
+}
+
 func prefetchBytes([]byte) {}

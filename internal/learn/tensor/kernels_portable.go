@@ -145,3 +145,13 @@ func addRowSquaresPortable(sums, x []float32) {
 		sums[index] += dotPortable(row, row)
 	}
 }
+
+// addBlocksPortable adds coefficient times each block to its range of sum, and sets its element of squares to its squared norm.
+func addBlocksPortable(sum, squares []float32, batch *blockBatch, coefficient float32) {
+	for position, blockScale := range batch.scales {
+		values := batch.integers[position*batch.stride:][:batch.blockLength]
+		scalePortable(blockScale, values)
+		axpyPortable(coefficient, values, sum[int(batch.indexes[position])*batch.blockLength:])
+		squares[position] = dotPortable(values, values)
+	}
+}

@@ -23,8 +23,7 @@ const (
 	// minPackedLength excludes biases and normalization vectors, which are sensitive and a negligible share of the bytes.
 	minPackedLength = 8192
 	// paddedDigitCount is the number of values that one table lookup writes.
-	paddedDigitCount    = 8
-	lookAheadBlockCount = 64
+	paddedDigitCount = 8
 )
 
 // packing stores digitCount integers from -limit to limit in a byte, the first as the least significant digit.
@@ -34,6 +33,8 @@ type packing struct {
 	zeroByte byte
 	// integers holds the decoded form of every byte.
 	integers [256][paddedDigitCount]float32
+	// squareSums[n] holds the sum of the squares of the first n integers of every byte.
+	squareSums [paddedDigitCount][256]uint16
 }
 
 var packings = [...]*packing{newPacking(1, 5), newPacking(2, 3), newPacking(7, 2), newPacking(maxI8, 1)}
@@ -45,7 +46,9 @@ func newPacking(limit, digitCount int) *packing {
 	}
 	for encoded := range p.integers {
 		for index, remainder := 0, encoded; index < digitCount; index, remainder = index+1, remainder/(2*limit+1) {
-			p.integers[encoded][index] = float32(remainder%(2*limit+1) - limit)
+			integer := remainder%(2*limit+1) - limit
+			p.integers[encoded][index] = float32(integer)
+			p.squareSums[index+1][encoded] = p.squareSums[index][encoded] + uint16(integer*integer)
 		}
 	}
 	return p

@@ -33,7 +33,9 @@ func TestPackedRoundTrip(t *testing.T) {
 		shape := []int{rapid.IntRange(1, 40).Draw(t, "row count"), rapid.IntRange(1, 1100).Draw(t, "row length")}
 		random, expected := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), make([]float32, CountElements(shape))
 		var blocks []Block
-		for values := range slices.Chunk(expected, SelectBlockLength(shape)) {
+		// A client may select any block length, such as a part of a row, or one below the width of a register.
+		blockCount := divideRoundingUp(len(expected), max(SelectBlockLength(shape)>>rapid.IntRange(0, 4).Draw(t, "halvings"), 1))
+		for values := range slices.Chunk(expected, divideRoundingUp(len(expected), blockCount)) {
 			block, limit := Block{float32(random.IntN(9) - 4), nil}, []int{0, 1, 2, 3, 7, 8, 127}[random.IntN(7)]
 			for i := range values {
 				block.Integers = append(block.Integers, int8(random.IntN(2*limit+1)-limit))
@@ -46,11 +48,30 @@ func TestPackedRoundTrip(t *testing.T) {
 		if !slices.Equal(decodePacked(&builder, len(expected)), expected) {
 			t.Fatal("the decoded values differ from the blocks")
 		}
-		actual, norms := require.Value(require.Value(Parse(builder.Encode())).GetPacked("w", len(expected))).Measure(), Measure(expected)
+		view := require.Value(require.Value(Parse(builder.Encode())).GetPacked("w", len(expected)))
+		checkAddRows(t, view, shape, expected)
+		actual, norms := view.Measure(), Measure(expected)
 		if actual.MaxMagnitude != norms.MaxMagnitude || math.Abs(float64(actual.SumOfSquares-norms.SumOfSquares)) > 1e-3*float64(norms.SumOfSquares) {
 			t.Fatalf("norms = %+v, expected %+v", actual, norms)
 		}
 	})
+}
+
+// checkAddRows puts the tensor between two others, which must not change.
+func checkAddRows(t *rapid.T, view *Packed, shape []int, values []float32) {
+	const margin = 21
+	geometry := &Geometry{Length: len(values) + 2*margin}
+	geometry.AddTensor(0, []int{margin}, make([]float32, margin))
+	geometry.AddTensor(margin, shape, values)
+	geometry.AddTensor(margin+len(values), []int{margin}, make([]float32, margin))
+	sum, squareSums := slices.Repeat([]float32{1}, geometry.Length), slices.Repeat([]float32{1}, geometry.CountRows())
+	expectedSum, expectedSquareSums := slices.Clone(sum), slices.Clone(squareSums)
+	geometry.AddRows(expectedSum, expectedSquareSums, 0.5, margin, values)
+	view.AddRows(geometry, sum, squareSums, 0.5, margin)
+	isClose := func(left, right float32) bool { return math.Abs(float64(left/right-1)) < 1e-4 }
+	if !slices.Equal(sum, expectedSum) || !slices.EqualFunc(squareSums, expectedSquareSums, isClose) {
+		t.Fatal("Packed.AddRows differs from Geometry.AddRows of the decoded values")
+	}
 }
 
 func TestAddUnbiasedKeepsTheMeanAndBoundsTheVariance(t *testing.T) {

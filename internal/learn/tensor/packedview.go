@@ -2,11 +2,9 @@ package tensor
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/base/bufferpool"
 )
 
 // Packed is a validated view of a packed tensor. It aliases the parsed body.
@@ -113,93 +111,10 @@ func (v *Packed) Len() int { return v.length }
 // GetBlockLength returns the number of values in each block but the last.
 func (v *Packed) GetBlockLength() int { return v.blockLength }
 
-// blockView locates one nonzero block.
-type blockView struct {
-	data         []byte
-	offset       int
-	scale        float32
-	packingIndex uint8
-}
-
-// VisitSelectedValues calls visit in order for runs of consecutive nonzero blocks, with the index of the first value. values is
-// valid only during the call. If isSelected is not nil, it skips the blocks for whose range of indexes that returns false.
-// isSelected runs up to lookAheadBlockCount blocks ahead of visit, so it can prefetch the memory that visit needs.
-func (v *Packed) VisitSelectedValues(isSelected func(begin, end int) bool, visit func(offset int, values []float32)) {
-	buffer := bufferpool.GetFloats(maxBlockLength + paddedDigitCount)
-	defer bufferpool.PutFloats(buffer)
-	var blocks [lookAheadBlockCount]blockView
-	cursors, runBegin, runEnd := v.starts, 0, 0
-	for firstIndex := 0; firstIndex < len(v.limits); firstIndex += len(blocks) {
-		for _, block := range v.selectBlocks(blocks[:0], firstIndex, &cursors, isSelected) {
-			end := min(block.offset+v.blockLength, v.length)
-			if block.offset != runEnd || end-runBegin > maxBlockLength {
-				if runEnd > runBegin {
-					visit(runBegin, buffer[:runEnd-runBegin])
-				}
-				runBegin = block.offset
-			}
-			packings[block.packingIndex].decodeValues(buffer[block.offset-runBegin:], block.data, block.scale)
-			runEnd = end
-		}
-	}
-	if runEnd > runBegin {
-		visit(runBegin, buffer[:runEnd-runBegin])
-	}
-}
-
-// selectBlocks appends the selected nonzero blocks among the lookAheadBlockCount from firstIndex on, and advances cursors.
-func (v *Packed) selectBlocks(selected []blockView, firstIndex int, cursors *[len(packings)]blockCursor, isSelected func(begin, end int) bool) []blockView {
-	// Blocks are zero at random, so this loop has no branch on the limit, which the CPU would mispredict.
-	var indexes [lookAheadBlockCount]int
-	nonzeroCount := 0
-	for index, limit := range v.limits[firstIndex:min(firstIndex+len(indexes), len(v.limits))] {
-		indexes[nonzeroCount] = firstIndex + index
-		nonzeroCount += (int(limit) + math.MaxUint8) >> 8
-	}
-	for _, index := range indexes[:nonzeroCount] {
-		offset, length, packingIndex := index*v.blockLength, v.countValues(index), packingIndexes[v.limits[index]]
-		data, scale := v.readBlock(&cursors[packingIndex], packingIndex, length)
-		if isSelected == nil || isSelected(offset, offset+length) {
-			selected = append(selected, blockView{data, offset, scale, packingIndex})
-		}
-	}
-	return selected
-}
-
-// Measure returns the norms of the values. It reads the blocks in their stored order, which needs no scan of the limits.
-func (v *Packed) Measure() (norms Norms) {
-	// An infinite scale times a zero would be reported as NaN.
-	if !IsFinite(v.scales) {
-		return Measure(v.scales)
-	}
-	var buffer [2*maxBlockLength + paddedDigitCount]float32
-	var cursor blockCursor
-	valueCount := 0
-	for packingIndex, p := range packings {
-		for remainingCount := v.blockCounts[packingIndex]; remainingCount > 0; remainingCount-- {
-			length := v.blockLength
-			if lastIndex := len(v.limits) - 1; remainingCount == 1 && int(v.limits[lastIndex]) == p.limit {
-				length = v.countValues(lastIndex)
-			}
-			data, scale := v.readBlock(&cursor, uint8(packingIndex), length)
-			p.decodeValues(buffer[valueCount:], data, scale)
-			if valueCount += length; valueCount >= maxBlockLength {
-				norms, valueCount = norms.Combine(Measure(buffer[:valueCount])), 0
-			}
-		}
-	}
-	return norms.Combine(Measure(buffer[:valueCount]))
-}
-
 // AddTo adds coefficient times the values to sum, which must have length Len.
 func (v *Packed) AddTo(sum []float32, coefficient float32) {
 	checkLengths(v.length, len(sum))
 	v.VisitValues(func(offset int, values []float32) { axpy(coefficient, values, sum[offset:][:len(values)]) })
-}
-
-// VisitValues is VisitSelectedValues for all blocks.
-func (v *Packed) VisitValues(visit func(offset int, values []float32)) {
-	v.VisitSelectedValues(nil, visit)
 }
 
 // DecodeBlocks is the inverse of Builder.AddPacked.
