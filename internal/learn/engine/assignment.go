@@ -75,24 +75,22 @@ func (s *State) NeedsEvaluation(update *grouping.Update) bool {
 	return update.IsEvaluator && update.StalenessSeconds > minIdleSeconds && state.Lag != nil && s.TaskTime-state.GetReportedAt() >= minIdleSeconds
 }
 
-// ListDownloadableModels returns every model that a check-in can name, apart from the checkpoints.
-func (s *State) ListDownloadableModels() []Vector {
-	models := []Vector{s.InitialModel}
-	for id, group := range s.Groups {
-		models = append(models, group.listTrialPoints()...)
-		for _, entry := range group.ListEntries() {
-			models = append(models, entry.Model)
+// ListDownloadableModels returns every model of the group id that a check-in can name, apart from the checkpoints.
+func (s *State) ListDownloadableModels(id uint64) []Vector {
+	group := s.Groups[id]
+	models := group.listTrialPoints()
+	for _, entry := range group.ListEntries() {
+		models = append(models, entry.Model)
+	}
+	for name, vector := range group.Vectors {
+		if IsDownloadable(name) {
+			models = append(models, vector)
 		}
-		for name, vector := range group.Vectors {
-			if IsDownloadable(name) {
-				models = append(models, vector)
-			}
-		}
-		// A slow client is still downloading the served model when the candidate that it must train from is replaced.
-		history := group.getCandidateHistory(s.Pool.GetSeed(id).GetState().Optimizer)
-		if count := len(history.snapshots); count > 0 {
-			models = append(models, group.Vectors[history.formatSnapshotName(history.snapshots[count-1].FirstVersion)])
-		}
+	}
+	// A slow client is still downloading the served model when the candidate that it must train from is replaced.
+	history := group.getCandidateHistory(s.Pool.GetSeed(id).GetState().Optimizer)
+	if count := len(history.snapshots); count > 0 {
+		models = append(models, group.Vectors[history.formatSnapshotName(history.snapshots[count-1].FirstVersion)])
 	}
 	return models
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/storage/placement"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -48,9 +49,9 @@ func TestLargeTaskSurvivesBackupAndRestart(t *testing.T) {
 	})
 }
 
-func TestServedModelRemainsABaseUntilARestart(t *testing.T) {
+func TestServedModelRemainsABaseWhileOneEncoderKeepsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const parameterCount, hourCount = 100_000, 8
+		const parameterCount, hourCount = client.MinPackedParameterCount, 8
 		c, random := startCluster(t), rand.New(rand.NewPCG(1, 1))
 		node := c.getCoordinator(1)
 		schema, _, err := node.CreateTask(c.ctx, require.Value(client.EncodeTask(client.TaskSpec{
@@ -82,13 +83,24 @@ func TestServedModelRemainsABaseUntilARestart(t *testing.T) {
 			}
 		}
 		oldest, latest := baseNames[2], baseNames[hourCount-1]
-		if oldest == latest || getBaseName(require.Value(node.GetNamedModel(c.ctx, latest, oldest))) != oldest {
+		encoders := placement.RankNodes(checkIn("phone").Group, node.Ledger.GetView().Control.Voters)
+		restartNode := func(id uint64) {
+			c.stopNode(id)
+			c.startNode(id)
+			time.Sleep(startupDuration)
+		}
+		restartNode(encoders[0])
+		restartNode(encoders[2])
+		expected := require.Value(c.getCoordinator(encoders[2]).GetNamedModel(c.ctx, latest, oldest))
+		if oldest == latest || getBaseName(expected) != oldest {
 			t.Fatalf("the bases are %q, expected a difference between the third and the last", baseNames)
 		}
-		c.stopNode(1)
-		c.startNode(1)
-		time.Sleep(startupDuration)
-		if model := require.Value(c.getCoordinator(1).GetNamedModel(c.ctx, latest, oldest)); model.Body != nil || model.Location != api.FormatModelURL(latest, "") {
+		for _, id := range encoders {
+			actual := require.Value(c.getCoordinator(id).GetNamedModel(c.ctx, latest, oldest))
+			require.True(t, actual.ETag == expected.ETag && bytes.Equal(actual.Body, expected.Body), "node %d has another difference", id)
+		}
+		restartNode(encoders[1])
+		if model := require.Value(c.getCoordinator(1).GetNamedModel(c.ctx, latest, baseNames[1])); model.Body != nil || model.Location != api.FormatModelURL(latest, "") {
 			t.Errorf("the reply has %d bytes and the location %q, expected a redirect to the whole model", len(model.Body), model.Location)
 		}
 	})

@@ -89,6 +89,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 	t.closers = append(t.closers, blobs.Close, peers.Close)
 
 	t.catalog = catalog.NewStore(t.ledger, blobs, payloads, n.bases, o.Logger)
+	t.catalog.ShareEncodings(peers, o.NodeID)
 	samples := sample.NewStore(o.FS, o.getPath(sampleDirectory))
 	if err := samples.Load(); err != nil {
 		o.Logger.Warn("discarding the reviewer's stored samples", "error", err)

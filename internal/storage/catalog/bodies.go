@@ -4,13 +4,15 @@ import (
 	"context"
 	"strconv"
 	"strings"
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/bytecache"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/learn/task"
 )
 
@@ -39,6 +41,9 @@ func (k bodyKey) formatLocation() string { return api.FormatModelURL(k.name, k.b
 
 func (k bodyKey) isPacked() bool { return strings.HasSuffix(k.name, packedNameSuffix) }
 
+// isOptional reports whether the key is a difference from another model, for which a client can get the whole model instead.
+func (k bodyKey) isOptional() bool { return k.baseName != "" && k.baseName != k.name }
+
 func (k bodyKey) describeBody(body []byte) api.Model {
 	return api.Model{ETag: k.formatETag(), Location: k.formatLocation(), BaseName: k.baseName, IsPacked: k.isPacked(), Body: body}
 }
@@ -50,10 +55,16 @@ type bodyCache struct {
 	// recent keeps packed bodies after their release is replaced, for interrupted downloads and updates of a base.
 	recent           *bytecache.Cache[bodyKey]
 	bases            baseScope
+	fetches          singleflight.Group
 	encodings        singleflight.Group
 	differenceBudget *rate.Limiter
 	// differenceSlot keeps those differences on one core. Evaluators ask for the points of all new trials at once.
 	differenceSlot chan struct{}
+	// prefetchedView has the heads that packServedModels has cached.
+	prefetchedView atomic.Pointer[ledger.View]
+	// peers is nil in a store that encodes every body itself.
+	peers  *transport.Transport
+	nodeID uint64
 }
 
 func newBodyCache(bases *BaseCache) *bodyCache {
@@ -80,14 +91,15 @@ func (c *bodyCache) findModel(key bodyKey) (_ api.Model, isCached bool) {
 	return api.Model{}, false
 }
 
-// getModel returns the cached body of key, or else the result of encode, which is cached unless it is nil.
-func (c *bodyCache) getModel(ctx context.Context, key bodyKey, encode func(context.Context) ([]byte, error)) (api.Model, error) {
+// loadBody returns the cached body of key, or else the result of load, which is cached unless it is nil.
+// Concurrent calls with the same flights share one load.
+func (c *bodyCache) loadBody(ctx context.Context, flights *singleflight.Group, key bodyKey, load func(context.Context) ([]byte, error)) ([]byte, error) {
 	if model, isCached := c.findModel(key); isCached {
-		return model, nil
+		return model.Body, nil
 	}
-	outcome := c.encodings.DoChan(key.formatLocation(), func() (any, error) {
-		// Other callers share the result, and the blob store has its own timeout.
-		body, err := encode(context.WithoutCancel(ctx))
+	outcome := flights.DoChan(key.formatLocation(), func() (any, error) {
+		// Other callers share the result, and the blob store and the encoders have their own timeouts.
+		body, err := load(context.WithoutCancel(ctx))
 		if err == nil && body != nil {
 			c.served.Add(key, body)
 			if key.isPacked() {
@@ -98,15 +110,10 @@ func (c *bodyCache) getModel(ctx context.Context, key bodyKey, encode func(conte
 	})
 	select {
 	case result := <-outcome:
-		return key.describeBody(result.Val.([]byte)), result.Err
+		return result.Val.([]byte), result.Err
 	case <-ctx.Done():
-		return api.Model{}, ctx.Err()
+		return nil, ctx.Err()
 	}
-}
-
-// admitDifference reports whether the budget allows one more difference from a base that a client named.
-func (c *bodyCache) admitDifference(parameterCount int) bool {
-	return c.differenceBudget.AllowN(time.Now(), parameterCount)
 }
 
 // dropOutdated removes the models that no check-in at state names from c.served.

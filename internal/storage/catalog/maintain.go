@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/storage/blob"
@@ -72,27 +70,6 @@ func (s *Store) PrepareVersion(ctx context.Context, view *ledger.View) error {
 		err = nil
 	}
 	return cmp.Or(packErr, err)
-}
-
-// packServedModels does nothing unless clients ask for packed models by default. The first check-in
-// of each release on each node would otherwise wait for the encoding, and those are over 1% of all.
-func (s *Store) packServedModels(ctx context.Context, state *State) error {
-	if state.Task.ParameterCount < client.MinPackedParameterCount {
-		return nil
-	}
-	// Bodies beyond the capacity of the cache would be evicted, and packed again for each version.
-	freeBytes := maxServedBodyBytes / 2
-	for _, seed := range state.View.Catalog.Seeds {
-		if seed.Spare || freeBytes <= 0 {
-			continue
-		}
-		model, err := s.GetServedModel(ctx, state, seed, api.EncodingPacked)
-		if err != nil {
-			return err
-		}
-		freeBytes -= len(model.Body)
-	}
-	return nil
 }
 
 func (s *Store) scrubPeriodically(ctx context.Context) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/acfl/acfl/api"
@@ -39,23 +41,22 @@ func (s *Store) getServedBody(ctx context.Context, state *State, served modelSou
 	if err != nil || !whole.IsPacked || state.Privacy != nil || len(whole.Body)/2 < minSavedBytes {
 		return whole, err
 	}
-	s.bodies.bases.addBody(served.name, whole.Body)
-	difference, err := s.bodies.getModel(ctx, bodyKey{served.name, served.name}, func(ctx context.Context) ([]byte, error) {
-		return s.encodeModel(ctx, state, served, served.name, whole.Body)
-	})
+	if slices.Contains(s.listEncoders(state, served.name), s.bodies.nodeID) {
+		s.bodies.bases.addBody(served.name, whole.Body)
+	}
+	unchanged, err := s.getBody(ctx, state, served, served.name)
 	// The second request saves about half of the packed tensors, and repeats the others.
-	// The body is empty if this call shared the encoding of a GetNamedModel that was over its budget.
-	if repeatedBytes := len(difference.Body); repeatedBytes == 0 || (len(whole.Body)-repeatedBytes)/2-repeatedBytes < minSavedBytes {
+	if repeatedBytes := len(unchanged); err != nil || (len(whole.Body)-repeatedBytes)/2-repeatedBytes < minSavedBytes {
 		return whole, err
 	}
-	return difference, err
+	return bodyKey{served.name, served.name}.describeBody(unchanged), nil
 }
 
-// GetNamedModel returns the body of an immutable model URL. If this node cannot provide the difference from
+// GetNamedModel returns the body of an immutable model URL. If no node can provide the difference from
 // baseName, the result has only the Location of the whole model.
 func (s *Store) GetNamedModel(ctx context.Context, state *State, name, baseName string) (api.Model, error) {
 	key, whole := bodyKey{name, baseName}, bodyKey{name: name}
-	source, base := findReleasedModel(state, name), findReleasedModel(state, baseName)
+	source := findReleasedModel(state, name)
 	// An expired model or a difference is cached only if a client requested it, so it would reveal that client's group.
 	isWithheld := state.Privacy != nil && (source.vector == nil || baseName != "")
 	if model, isCached := s.bodies.findModel(key); isCached && !isWithheld {
@@ -70,17 +71,11 @@ func (s *Store) GetNamedModel(ctx context.Context, state *State, name, baseName 
 	if source.encoding != api.EncodingPacked || isWithheld {
 		return api.Model{Location: whole.formatLocation()}, nil
 	}
-	model, err := s.bodies.getModel(ctx, key, func(ctx context.Context) ([]byte, error) {
-		baseBody, err := s.getBaseBody(ctx, state, base)
-		if baseBody == nil || !s.bodies.admitDifference(state.Task.ParameterCount) {
-			return nil, err
-		}
-		return s.encodeModel(ctx, state, source, baseName, baseBody)
-	})
-	if err == nil && model.Body == nil {
-		model = api.Model{Location: whole.formatLocation()}
+	body, err := s.getBody(ctx, state, source, baseName)
+	if err == nil && body == nil {
+		return api.Model{Location: whole.formatLocation()}, nil
 	}
-	return model, err
+	return key.describeBody(body), err
 }
 
 // GetWorkingModel returns the trainable tensors of group that hold every applied update. They have no URL.
@@ -164,6 +159,8 @@ func findReleasedModel(state *State, name string) modelSource {
 // releasedModel is a model that clients may read.
 type releasedModel struct {
 	vector engine.Vector
+	// group selects the encoders. It is the lowest ID of the groups that share the model, or 0 for the initial model.
+	group uint64
 	// lastVersion is the last catalog that refers to the model. isCurrent is set if a check-in can name it now.
 	lastVersion uint64
 	isCurrent   bool
@@ -175,18 +172,23 @@ func listReleasedModels(state, previous *State) map[string]releasedModel {
 	if previous != nil {
 		for stem, model := range previous.releasedModels {
 			if version-model.lastVersion < ledger.RetainedVersionCount {
-				models[stem] = releasedModel{model.vector, model.lastVersion, false}
+				model.isCurrent = false
+				models[stem] = model
 			}
 		}
 	}
-	for _, group := range state.Groups {
-		for _, checkpoint := range group.Checkpoints {
-			models[formatNameStem(state.View, checkpoint.Entry.Model)] = releasedModel{checkpoint.Entry.Model, version, false}
+	groupIDs := slices.Sorted(maps.Keys(state.Groups))
+	for _, id := range slices.Backward(groupIDs) {
+		for _, checkpoint := range state.Groups[id].Checkpoints {
+			models[formatNameStem(state.View, checkpoint.Entry.Model)] = releasedModel{checkpoint.Entry.Model, id, version, false}
 		}
 	}
-	for _, vector := range state.ListDownloadableModels() {
-		models[formatNameStem(state.View, vector)] = releasedModel{vector, version, true}
+	for _, id := range slices.Backward(groupIDs) {
+		for _, vector := range state.ListDownloadableModels(id) {
+			models[formatNameStem(state.View, vector)] = releasedModel{vector, id, version, true}
+		}
 	}
+	models[formatNameStem(state.View, state.InitialModel)] = releasedModel{state.InitialModel, 0, version, true}
 	return models
 }
 
@@ -200,34 +202,6 @@ func (s *Store) getWholeModel(ctx context.Context, state *State, source modelSou
 }
 
 func (s *Store) cacheWholeModel(ctx context.Context, state *State, source modelSource) (api.Model, error) {
-	return s.bodies.getModel(ctx, bodyKey{name: source.name}, func(ctx context.Context) ([]byte, error) {
-		return s.encodeModel(ctx, state, source, "", nil)
-	})
-}
-
-// getBaseBody returns the whole packed body of base, or nil if this node neither has it nor can encode it.
-func (s *Store) getBaseBody(ctx context.Context, state *State, base modelSource) ([]byte, error) {
-	if body, isCached := s.bodies.bases.findBody(base.name); isCached || base.encoding != api.EncodingPacked {
-		return body, nil
-	}
-	model, err := s.getWholeModel(ctx, state, base)
-	return model.Body, err
-}
-
-func (s *Store) encodeModel(ctx context.Context, state *State, source modelSource, baseName string, baseBody []byte) ([]byte, error) {
-	parameters, err := source.vector.ReadValues(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if source.name == baseName {
-		return state.Task.EncodeUnchangedModel(parameters, baseName)
-	}
-	if baseBody != nil {
-		s.bodies.differenceSlot <- struct{}{}
-		defer func() { <-s.bodies.differenceSlot }()
-	}
-	if source.encoding == api.EncodingPacked {
-		return state.Task.EncodePackedModel(parameters, baseName, baseBody)
-	}
-	return state.Task.EncodeModel(parameters, source.encoding)
+	body, err := s.getBody(ctx, state, source, "")
+	return bodyKey{name: source.name}.describeBody(body), err
 }

@@ -1,12 +1,9 @@
 package catalog
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
@@ -34,24 +31,6 @@ func TestServedModelIsItsOwnBaseOnlyIfThatSavesBytes(t *testing.T) {
 			t.Errorf("%+v: the base is %q", test, model.BaseName)
 		}
 	}
-}
-
-func TestServedModelIsWholeIfSharedEncodingHasNoBody(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		parameters := client.Parameters{"w": make([]float32, 200_000)}
-		state := &State{State: &engine.State{}, Task: require.Value(task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: parameters}))))}
-		values := tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), state.Task.ParameterCount, 1)
-		store, served := &Store{bodies: newBodyCache(NewBaseCache())}, modelSource{"model" + packedNameSuffix, engine.Values(values), api.EncodingPacked}
-		go func() {
-			_, _ = store.bodies.getModel(t.Context(), bodyKey{served.name, served.name}, func(context.Context) ([]byte, error) {
-				time.Sleep(time.Second)
-				return nil, nil
-			})
-		}()
-		synctest.Wait()
-		model := require.Value(store.getServedBody(t.Context(), state, served))
-		require.True(t, len(model.Body) > 0 && model.BaseName == "", "the body has %d bytes and the base %q, expected the whole model", len(model.Body), model.BaseName)
-	})
 }
 
 func TestTasksShareTheCapacityForBasesButNoBody(t *testing.T) {
