@@ -37,6 +37,16 @@ func (c *Cache[Key]) Get(key Key) (data []byte, exists bool) {
 	return element.Value.(entry[Key]).data, true
 }
 
+// Peek is Get without an effect on the order of eviction.
+func (c *Cache[Key]) Peek(key Key) (data []byte, exists bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if element, exists := c.elements[key]; exists {
+		return element.Value.(entry[Key]).data, true
+	}
+	return nil, false
+}
+
 // Add keeps data, which the caller must not modify afterwards.
 func (c *Cache[Key]) Add(key Key, data []byte) {
 	c.mutex.Lock()

@@ -127,8 +127,8 @@ type Node struct {
 	options     Options
 	transport   *transport.Transport
 	disk        capacity.Disk
-	bases       *catalog.BaseCache
 	vectors     *blob.Cache
+	models      *catalog.BodyMemory
 	taskSet     coordinator.TaskSet
 	bodyMemory  *spool.Memory
 	defaultTask *runningTask
@@ -151,7 +151,10 @@ func Start(options Options) (*Node, error) {
 		return nil, errors.New("no ticket key is configured")
 	}
 	options.setDefaults()
-	node := &Node{options: options, bases: catalog.NewBaseCache(), reconciling: semaphore.NewWeighted(1), deletedTaskNumbers: map[uint64]bool{}, repaired: make(chan struct{}), startTime: time.Now()}
+	node := &Node{
+		options: options, models: catalog.NewBodyMemory(options.getMemoryShareBytes()), reconciling: semaphore.NewWeighted(1),
+		deletedTaskNumbers: map[uint64]bool{}, repaired: make(chan struct{}), startTime: time.Now(),
+	}
 	node.bodyMemory = spool.NewMemory(options.MaxBufferedBytes, ledger.MaxTaskCount, options.Registerer)
 	node.vectors = blob.NewCache(options.getMemoryShareBytes())
 	if err := node.startComponents(options); err != nil {

@@ -88,7 +88,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 	}
 	t.closers = append(t.closers, blobs.Close, peers.Close)
 
-	t.catalog = catalog.NewStore(t.ledger, blobs, payloads, n.bases, o.Logger)
+	t.catalog = catalog.NewStore(t.ledger, blobs, payloads, n.models, o.Logger)
 	t.catalog.ShareEncodings(peers, o.NodeID)
 	samples := sample.NewStore(o.FS, o.getPath(sampleDirectory))
 	if err := samples.Load(); err != nil {

@@ -10,18 +10,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/base/bytecache"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/learn/task"
 )
 
-const (
-	maxServedBodyBytes = 1 << 30
-	maxRecentBodyBytes = 256 << 20
-	// maxDifferenceParametersPerSecond bounds the work that clients can cause by naming bases, to about half a core.
-	maxDifferenceParametersPerSecond = 32 << 20
-)
+// maxDifferenceParametersPerSecond bounds the work that clients can cause by naming bases, to about half a core.
+const maxDifferenceParametersPerSecond = 32 << 20
 
 // bodyKey identifies an immutable reply body: a model, and the base that it is relative to, if any.
 type bodyKey struct{ name, baseName string }
@@ -48,13 +43,12 @@ func (k bodyKey) describeBody(body []byte) api.Model {
 	return api.Model{ETag: k.formatETag(), Location: k.formatLocation(), BaseName: k.baseName, IsPacked: k.isPacked(), Body: body}
 }
 
-// bodyCache lets all requests for a body share one encoding. Its caches share the memory of a body.
+// bodyCache is one store's part of a BodyMemory. It lets all requests for a body share one encoding.
 type bodyCache struct {
-	// served has the bodies of the models that groups serve now.
-	served *bytecache.Cache[bodyKey]
-	// recent keeps packed bodies after their release is replaced, for interrupted downloads and updates of a base.
-	recent           *bytecache.Cache[bodyKey]
-	bases            baseScope
+	memory      *BodyMemory
+	scopeNumber uint64
+	// isPrivate keeps requests from affecting the order of eviction, which the latency of a download would reveal.
+	isPrivate        atomic.Bool
 	fetches          singleflight.Group
 	encodings        singleflight.Group
 	differenceBudget *rate.Limiter
@@ -67,44 +61,40 @@ type bodyCache struct {
 	nodeID uint64
 }
 
-func newBodyCache(bases *BaseCache) *bodyCache {
+func newBodyCache(memory *BodyMemory) *bodyCache {
 	return &bodyCache{
-		served:           bytecache.New[bodyKey](maxServedBodyBytes),
-		recent:           bytecache.New[bodyKey](maxRecentBodyBytes),
-		bases:            bases.newScope(),
+		memory: memory, scopeNumber: memory.scopeCount.Add(1),
 		differenceSlot:   make(chan struct{}, 1),
 		differenceBudget: rate.NewLimiter(maxDifferenceParametersPerSecond, maxDifferenceParametersPerSecond),
 	}
 }
 
-func (c *bodyCache) findModel(key bodyKey) (_ api.Model, isCached bool) {
-	for _, cache := range []*bytecache.Cache[bodyKey]{c.served, c.recent} {
-		if body, isCached := cache.Get(key); isCached {
-			return key.describeBody(body), true
-		}
+func (c *bodyCache) addBase(name string, body []byte) {
+	c.memory.bases.Add(scopedKey{c.scopeNumber, bodyKey{name: name}}, body)
+}
+
+func (c *bodyCache) findBody(key bodyKey) (body []byte, isCached bool) {
+	scoped := scopedKey{c.scopeNumber, key}
+	if c.isPrivate.Load() {
+		return c.memory.replies.Peek(scoped)
 	}
-	if key.baseName == "" {
-		if body, isCached := c.bases.findBody(key.name); isCached {
-			return key.describeBody(body), true
-		}
+	if body, isCached = c.memory.bases.Get(scoped); isCached {
+		return body, true
 	}
-	return api.Model{}, false
+	return c.memory.replies.Get(scoped)
 }
 
 // loadBody returns the cached body of key, or else the result of load, which is cached unless it is nil.
 // Concurrent calls with the same flights share one load.
 func (c *bodyCache) loadBody(ctx context.Context, flights *singleflight.Group, key bodyKey, load func(context.Context) ([]byte, error)) ([]byte, error) {
-	if model, isCached := c.findModel(key); isCached {
-		return model.Body, nil
+	if body, isCached := c.findBody(key); isCached {
+		return body, nil
 	}
 	outcome := flights.DoChan(key.formatLocation(), func() (any, error) {
 		// Other callers share the result, and the blob store and the encoders have their own timeouts.
 		body, err := load(context.WithoutCancel(ctx))
 		if err == nil && body != nil {
-			c.served.Add(key, body)
-			if key.isPacked() {
-				c.recent.Add(key, body)
-			}
+			c.memory.replies.Add(scopedKey{c.scopeNumber, key}, body)
 		}
 		return body, err
 	})
@@ -116,7 +106,10 @@ func (c *bodyCache) loadBody(ctx context.Context, flights *singleflight.Group, k
 	}
 }
 
-// dropOutdated removes the models that no check-in at state names from c.served.
+// dropOutdated removes the models that no check-in at state names. Packed ones stay, for interrupted downloads.
 func (c *bodyCache) dropOutdated(state *State) {
-	c.served.DeleteFunc(func(key bodyKey) bool { return !state.releasedModels[getNameStem(key.name)].isCurrent })
+	c.isPrivate.Store(state.Privacy != nil)
+	c.memory.replies.DeleteFunc(func(key scopedKey) bool {
+		return key.scopeNumber == c.scopeNumber && !key.isPacked() && !state.releasedModels[getNameStem(key.name)].isCurrent
+	})
 }

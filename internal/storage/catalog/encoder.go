@@ -123,8 +123,8 @@ func (s *Store) encodeBody(ctx context.Context, state *State, source modelSource
 // admitDifference returns the whole packed body of the model baseName, or nil if that is unavailable or the budget of differences is spent.
 func (s *Store) admitDifference(ctx context.Context, state *State, baseName string) ([]byte, error) {
 	base := findReleasedModel(state, baseName)
-	body, isCached := s.bodies.bases.findBody(baseName)
-	isAvailable := isCached || base.encoding == api.EncodingPacked
+	body, isCached := s.bodies.findBody(bodyKey{name: baseName})
+	isAvailable := bodyKey{name: baseName}.isPacked() && (isCached || base.vector != nil)
 	if !isAvailable || !s.bodies.differenceBudget.AllowN(time.Now(), state.Task.ParameterCount) {
 		return nil, nil
 	}

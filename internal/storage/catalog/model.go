@@ -42,7 +42,7 @@ func (s *Store) getServedBody(ctx context.Context, state *State, served modelSou
 		return whole, err
 	}
 	if slices.Contains(s.listEncoders(state, served.name), s.bodies.nodeID) {
-		s.bodies.bases.addBody(served.name, whole.Body)
+		s.bodies.addBase(served.name, whole.Body)
 	}
 	unchanged, err := s.getBody(ctx, state, served, served.name)
 	// The second request saves about half of the packed tensors, and repeats the others.
@@ -59,8 +59,8 @@ func (s *Store) GetNamedModel(ctx context.Context, state *State, name, baseName 
 	source := findReleasedModel(state, name)
 	// An expired model or a difference is cached only if a client requested it, so it would reveal that client's group.
 	isWithheld := state.Privacy != nil && (source.vector == nil || baseName != "")
-	if model, isCached := s.bodies.findModel(key); isCached && !isWithheld {
-		return model, nil
+	if body, isCached := s.bodies.findBody(key); isCached && !isWithheld {
+		return key.describeBody(body), nil
 	}
 	if baseName == "" {
 		if source.vector == nil {
@@ -194,7 +194,7 @@ func listReleasedModels(state, previous *State) map[string]releasedModel {
 
 func (s *Store) getWholeModel(ctx context.Context, state *State, source modelSource) (api.Model, error) {
 	if state.releasedModels[getNameStem(source.name)].isCurrent && state.Privacy != nil {
-		if _, isCached := s.bodies.findModel(bodyKey{name: source.name}); !isCached {
+		if _, isCached := s.bodies.findBody(bodyKey{name: source.name}); !isCached {
 			s.cacheCurrentModels(ctx, state, source.encoding)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
-	"github.com/acfl/acfl/internal/base/bytecache"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -26,7 +25,7 @@ func TestServedModelIsItsOwnBaseOnlyIfThatSavesBytes(t *testing.T) {
 		state := &State{State: &engine.State{}, Task: require.Value(task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: parameters}))))}
 		values := tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), state.Task.ParameterCount, 1)
 		served := modelSource{"model" + packedNameSuffix, engine.Values(values), api.EncodingPacked}
-		model := require.Value((&Store{bodies: newBodyCache(NewBaseCache())}).getServedBody(t.Context(), state, served))
+		model := require.Value((&Store{bodies: newBodyCache(NewBodyMemory(1 << 30))}).getServedBody(t.Context(), state, served))
 		if hasBase := model.BaseName == served.name; hasBase != test.hasBase {
 			t.Errorf("%+v: the base is %q", test, model.BaseName)
 		}
@@ -34,13 +33,13 @@ func TestServedModelIsItsOwnBaseOnlyIfThatSavesBytes(t *testing.T) {
 }
 
 func TestTasksShareTheCapacityForBasesButNoBody(t *testing.T) {
-	bases := &BaseCache{bodies: bytecache.New[baseKey](10)}
+	bases := NewBodyMemory(20)
 	first, second, key := newBodyCache(bases), newBodyCache(bases), bodyKey{name: "model"}
-	first.bases.addBody(key.name, make([]byte, 6))
-	_, isVisibleToOwner := first.findModel(key)
-	_, isVisibleToOther := second.findModel(key)
-	second.bases.addBody("other", make([]byte, 6))
-	if _, isKept := first.findModel(key); !isVisibleToOwner || isVisibleToOther || isKept {
+	first.addBase(key.name, make([]byte, 6))
+	_, isVisibleToOwner := first.findBody(key)
+	_, isVisibleToOther := second.findBody(key)
+	second.addBase("other", make([]byte, 6))
+	if _, isKept := first.findBody(key); !isVisibleToOwner || isVisibleToOther || isKept {
 		t.Errorf("isVisibleToOwner, isVisibleToOther, isKept = %t, %t, %t, expected true, false, false", isVisibleToOwner, isVisibleToOther, isKept)
 	}
 }

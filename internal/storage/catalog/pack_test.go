@@ -27,7 +27,7 @@ func TestOnlyLargeModelsArePackedBeforeTheirFirstRequest(t *testing.T) {
 		replica := require.Value(replicated.Open(consensus.Options{FS: c.Nodes[1].Disk.FS, Directory: "ledger", ClusterID: "test", NodeID: 1, Transport: c.Nodes[1].Transport}, &replay.Machine{}))
 		defer replica.Replica.Close()
 		for parameterCount, expected := range map[int]bool{1000: false, client.MinPackedParameterCount: true} {
-			s, parameters := NewStore(replica, c.Nodes[1].Store, nil, NewBaseCache(), nil), make([]float32, parameterCount)
+			s, parameters := NewStore(replica, c.Nodes[1].Store, nil, NewBodyMemory(1<<30), nil), make([]float32, parameterCount)
 			var batch Batch
 			digest := require.Value(batch.AddVector(parameters))
 			require.NoError(t, s.Replicate(t.Context(), &batch, 0, c.Voters))
@@ -38,7 +38,7 @@ func TestOnlyLargeModelsArePackedBeforeTheirFirstRequest(t *testing.T) {
 			}}
 			s.latest.Store(state)
 			require.NoError(t, s.PrepareVersion(t.Context(), state.View))
-			if _, isPacked := s.bodies.findModel(bodyKey{name: state.FormatModelName(blobVector{store: s, digest: digest}, api.EncodingPacked)}); isPacked != expected {
+			if _, isPacked := s.bodies.findBody(bodyKey{name: state.FormatModelName(blobVector{store: s, digest: digest}, api.EncodingPacked)}); isPacked != expected {
 				t.Errorf("with %d parameters isPacked is %t, expected %t", parameterCount, isPacked, expected)
 			}
 		}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"testing"
 
 	"github.com/acfl/acfl/api"
@@ -32,19 +33,33 @@ func createPrivateState(encoding api.Encoding) (state *State, requested, other s
 // A cached body is served without an encoding, so the latency of a download reveals the cache's content.
 func TestPrivateModelCacheDoesNotRevealRequestedGroup(t *testing.T) {
 	state, requested, other := createPrivateState(api.EncodingF32)
-	store := &Store{bodies: newBodyCache(NewBaseCache())}
+	store := &Store{bodies: newBodyCache(NewBodyMemory(1 << 30))}
 	require.Value(store.GetNamedModel(t.Context(), state, requested, ""))
-	_, isRequestedCached := store.bodies.findModel(bodyKey{name: requested})
-	_, isOtherCached := store.bodies.findModel(bodyKey{name: other})
+	_, isRequestedCached := store.bodies.findBody(bodyKey{name: requested})
+	_, isOtherCached := store.bodies.findBody(bodyKey{name: other})
 	require.True(t, isRequestedCached == isOtherCached, "only the model that a client requested is cached")
 }
 
 func TestPrivateModelCacheDoesNotRevealRequestedDifference(t *testing.T) {
 	state, requested, other := createPrivateState(api.EncodingPacked)
-	store := &Store{bodies: newBodyCache(NewBaseCache())}
+	store := &Store{bodies: newBodyCache(NewBodyMemory(1 << 30))}
 	reply := require.Value(store.GetNamedModel(t.Context(), state, requested, other))
 	require.True(t, reply.Location == api.FormatModelURL(requested, ""), "got %s, expected the whole model", reply.Location)
-	_, isRequestedCached := store.bodies.findModel(bodyKey{requested, other})
-	_, isOtherCached := store.bodies.findModel(bodyKey{other, requested})
+	_, isRequestedCached := store.bodies.findBody(bodyKey{requested, other})
+	_, isOtherCached := store.bodies.findBody(bodyKey{other, requested})
 	require.True(t, isRequestedCached == isOtherCached, "only the difference that a client requested is cached")
+}
+
+func TestPrivateRequestDoesNotDelayEviction(t *testing.T) {
+	state, requested, other := createPrivateState(api.EncodingF32)
+	memory := NewBodyMemory(40)
+	cache := newBodyCache(memory)
+	cache.dropOutdated(state)
+	for _, name := range []string{requested, other, requested, "third"} {
+		require.Value(cache.loadBody(t.Context(), &cache.encodings, bodyKey{name: name}, func(context.Context) ([]byte, error) {
+			return make([]byte, 10), nil
+		}))
+	}
+	_, isRequestedCached := cache.findBody(bodyKey{name: requested})
+	require.True(t, !isRequestedCached, "the oldest body outlasted a newer one, because a client requested it")
 }

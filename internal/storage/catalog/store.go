@@ -41,11 +41,11 @@ type Store struct {
 }
 
 // NewStore returns a store. The caller runs Maintain.
-func NewStore(replica *replicated.Ledger, blobs *blob.Store, payloads *payload.Store, bases *BaseCache, logger *slog.Logger) *Store {
+func NewStore(replica *replicated.Ledger, blobs *blob.Store, payloads *payload.Store, bodies *BodyMemory, logger *slog.Logger) *Store {
 	return &Store{
 		ledger: replica, blobs: blobs, payloads: payloads, logger: logger,
 		loading: semaphore.NewWeighted(1),
-		bodies:  newBodyCache(bases),
+		bodies:  newBodyCache(bodies),
 	}
 }
 
