@@ -6,22 +6,23 @@ import "github.com/acfl/acfl/api"
 
 const (
 	// worthwhileGain is the share of its loss by which a group must improve to count as learning.
-	worthwhileGain = 0.001
+	worthwhileGain = 0.005
 	// minUpdateCount is the number of updates without such a gain after which a group has converged. It exempts small tasks.
 	minUpdateCount = 500
-	// intervalShare is the share of the time without such a gain for which a client of a converged group waits.
-	intervalShare = 0.25
 )
 
 // RecordTrial returns the progress after a trial that ended at now, when the group had released updateCount updates.
 // gain is the share of the loss that the trial has saved. The receiver may be nil.
+//
+// A client of a converged group waits for as long as the group has not improved, so the passes over its clients
+// grow only with the logarithm of that time, whatever the fleet's own pace.
 func (p *Progress) RecordTrial(gain float64, updateCount uint64, now float64) *Progress {
 	if p == nil || p.Gain+gain >= worthwhileGain || updateCount < p.FirstUpdateCount {
 		return &Progress{StartedAt: now, FirstUpdateCount: updateCount}
 	}
 	next := &Progress{StartedAt: p.StartedAt, FirstUpdateCount: p.FirstUpdateCount, Gain: p.Gain + gain}
 	if updateCount-p.FirstUpdateCount >= minUpdateCount {
-		next.IntervalSeconds = min(intervalShare*(now-p.StartedAt), api.RefreshIntervalSeconds)
+		next.IntervalSeconds = min(now-p.StartedAt, api.RefreshIntervalSeconds)
 	}
 	return next
 }

@@ -51,13 +51,15 @@ func startConvergedFleet(t *testing.T) (_ *fleet, large, small *fleetCommunity) 
 func TestConvergedGroupTrainsRarelyUntilItDrifts(t *testing.T) {
 	t.Parallel()
 	f, large, small := startConvergedFleet(t)
-	if counts := f.runPacedRounds(96, 0.5, large, small); counts[0] == 0 || counts[0] > 96*60/10 || f.measureServedDistance(large) > 0.1 {
-		t.Fatalf("the converged group took %d of %d updates, and is at the distance %.3f", counts[0], 96*60, f.measureServedDistance(large))
+	convergedCount := f.runPacedRounds(96, 0.5, large, small)[0]
+	if distance := f.measureServedDistance(large); convergedCount == 0 || convergedCount > 96*60/10 || distance > 0.1 {
+		t.Fatalf("the converged group took %d of %d updates, and is at the distance %.3f", convergedCount, 96*60, distance)
 	}
 	tensor.Axpy(1, f.drawPoint(nil, 0.5), large.optimum)
-	counts := f.runPacedRounds(96, 0.5, large, small)
-	if distance := f.measureServedDistance(large); counts[0] < 1000 || distance > 0.1 {
-		t.Errorf("the drifting group took %d updates, and is at the distance %.3f; expected over 1,000 and at most 0.1", counts[0], distance)
+	driftingCount := f.runPacedRounds(96, 0.5, large, small)[0]
+	if distance := f.measureServedDistance(large); driftingCount < 5*convergedCount || distance > 0.1 {
+		t.Errorf("the drifting group took %d updates after %d, and is at the distance %.3f; expected 5 times as many and at most 0.1",
+			driftingCount, convergedCount, distance)
 	}
 }
 
