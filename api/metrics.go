@@ -81,3 +81,9 @@ type MetricSummary struct {
 	// ClientCount is the number of clients that Mean represents.
 	ClientCount uint64 `json:"client_count"`
 }
+
+// MetricSample holds the Mean of each of GroupFleet.Metrics, and the FailureShares, at one version.
+type MetricSample struct {
+	Metrics       map[string]float64        `json:"metrics,omitempty"`
+	FailureShares map[FailureReason]float64 `json:"failure_shares,omitempty"`
+}

@@ -869,6 +869,7 @@ components:
         local_loss: {type: [number, "null"]}
         worse_than_local_share: {type: [number, "null"]}
         metrics: {type: object, additionalProperties: {type: number}, description: The mean of each metric}
+        failure_shares: {type: object, additionalProperties: {type: number}, description: As in Group}
     MetricSummary:
       type: object
       properties:

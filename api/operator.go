@@ -90,8 +90,7 @@ type GroupSample struct {
 	ServedLoss          *float64 `json:"served_loss"`
 	LocalLoss           *float64 `json:"local_loss"`
 	WorseThanLocalShare *float64 `json:"worse_than_local_share"`
-	// Metrics has the Mean of each of GroupFleet.Metrics.
-	Metrics map[string]float64 `json:"metrics,omitempty"`
+	MetricSample
 }
 
 // EventType names a kind of event, and the operation that causes it.

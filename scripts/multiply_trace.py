@@ -20,7 +20,7 @@ def open_text(directory: Path, name: str) -> TextIO:
 
 
 def multiply_trace(source: Path, factor: int) -> list[tuple[str, float, float | str]]:
-    """Repeat each row at random times nearby, with the same staleness and within its community's active interval."""
+    """Repeat each row nearby, with the same staleness and while its community is active."""
     with open_text(source, "clients.jsonl") as file:
         communities = {client["id"]: client["community"] for client in map(json.loads, file)}
     with open_text(source, "trace.csv") as file:
@@ -47,7 +47,9 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--factor", type=int, default=10)
     arguments = parser.parse_args()
-    shutil.copytree(arguments.source, arguments.output_directory, ignore=shutil.ignore_patterns("trace.csv*"))
+    shutil.copytree(
+        arguments.source, arguments.output_directory, ignore=shutil.ignore_patterns("trace.csv*")
+    )
     arguments.output_directory.chmod(0o755)
     with (arguments.output_directory / "trace.csv").open("w", newline="") as file:
         writer = csv.writer(file)

@@ -137,11 +137,11 @@ func printHistory(output io.Writer, history api.GroupHistory) {
 		releaseNumbers[release.Version] = release.ReleaseCount
 	}
 	names := listMetricNames(history.Samples, func(sample api.GroupSample) map[string]float64 { return sample.Metrics })
-	fmt.Fprintln(output, "TIME\tVERSION\tRELEASE\tUPDATES\tSUPPORT\tSERVED LOSS\tLOCAL LOSS\tWORSE SHARE"+formatMetricHeadings(names))
+	fmt.Fprintln(output, "TIME\tVERSION\tRELEASE\tUPDATES\tSUPPORT\tSERVED LOSS\tLOCAL LOSS\tWORSE SHARE\tFAILURES"+formatMetricHeadings(names))
 	for _, sample := range history.Samples {
-		fmt.Fprintf(output, "%s\t%d\t%s\t%d\t%.1f\t%s\t%s\t%s%s\n", formatTime(sample.Time), sample.Version, formatID(releaseNumbers[sample.Version]),
+		fmt.Fprintf(output, "%s\t%d\t%s\t%d\t%.1f\t%s\t%s\t%s\t%s%s\n", formatTime(sample.Time), sample.Version, formatID(releaseNumbers[sample.Version]),
 			sample.AppliedUpdateCount, sample.Support, formatEstimate(sample.ServedLoss), formatEstimate(sample.LocalLoss),
-			formatEstimate(sample.WorseThanLocalShare), formatMetricCells(names, sample.Metrics))
+			formatEstimate(sample.WorseThanLocalShare), formatFailures(sample.FailureShares), formatMetricCells(names, sample.Metrics))
 	}
 	if history.RestoredAs.ID != 0 {
 		fmt.Fprintf(output, "Group %s has ended, and was restored as group %s\n", history.Group, history.RestoredAs)

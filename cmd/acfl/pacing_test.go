@@ -133,7 +133,7 @@ func TestTasksSelectTheirClientsAndCompareTheirMetrics(t *testing.T) {
 			t.Errorf("/metrics lacks %s", expected)
 		}
 		c.sendRequest(0, c.Credentials.AdminToken, "POST /v1/flush", []byte(`{"advance_s": 10}`))
-		c.requireOutput("0.200", "group", "history", group.ID)
+		c.requireOutput("- 0.200", "group", "history", group.ID)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -39,13 +40,13 @@ func (e *sealedEpoch) addHistory(publish *ledgerpb.Publish, now time.Time) error
 // encodeMetrics returns GroupSample.Metrics for the group of record.
 func encodeMetrics(record *ledgerpb.Seed, settingsVersion uint64) ([]byte, error) {
 	state, err := check.UnmarshalState(record.Check, record.ReleasedVersion)
-	summaries, _ := state.GetMetrics().Summarize(settingsVersion)
-	if len(summaries) == 0 {
+	summaries, failureShares := state.GetMetrics().Summarize(settingsVersion)
+	if len(summaries)+len(failureShares) == 0 {
 		return nil, err
 	}
-	means := map[string]float64{}
+	sample := api.MetricSample{Metrics: map[string]float64{}, FailureShares: failureShares}
 	for name, summary := range summaries {
-		means[name] = summary.Mean
+		sample.Metrics[name] = summary.Mean
 	}
-	return json.Marshal(means)
+	return json.Marshal(sample)
 }

@@ -20,7 +20,7 @@ func (l *limiter) advanceTime(now, rate, burstSeconds float64) {
 	l.rate = min(max(rate, 1/maxRate), maxRate)
 	l.burstCount = max(l.rate*burstSeconds, 1)
 	drainedCount := l.rate * max(now-l.time, 0)
-	l.usedCount = min(max(l.usedCount-drainedCount, 0), l.burstCount)
+	l.usedCount = min(max(l.usedCount-drainedCount, 0), l.burstCount+1)
 	l.deferredCount, l.time = max(l.deferredCount-drainedCount, 0), max(now, l.time)
 }
 

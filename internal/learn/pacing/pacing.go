@@ -25,8 +25,6 @@ const (
 	groupBurstSeconds, capacityBurstSeconds = 600, 2
 	// pressureLead makes the deferrals begin before the refusals of uploads.
 	pressureLead = 2
-	// maxActivePriority reserves the last tokens of a rate limit for idle groups.
-	maxActivePriority = 0.9
 )
 
 // Stage is the part of a round that a check-in is.
@@ -147,7 +145,7 @@ func (p *Pacer) applyRateLimits(task Task, client Client, now float64) Deferral 
 	if client.Stage != StageUninvited {
 		p.capacity.advanceTime(now, task.Capacity.UpdatesPerSecond/nodeCount, capacityBurstSeconds)
 		charged = append(charged, &p.capacity)
-		if client.Balance < pressureLead*task.Capacity.Pressure || !p.capacity.hasToken(computePriority(client, task.Group)) {
+		if client.Balance < pressureLead*task.Capacity.Pressure || !p.hasCapacity(client, task.Group) {
 			return Deferral{task.Capacity.Reason, p.capacity.scheduleReturn(client.Draw, isCharged)}
 		}
 	}
@@ -159,12 +157,12 @@ func (p *Pacer) applyRateLimits(task Task, client Client, now float64) Deferral 
 	return Deferral{}
 }
 
-// computePriority is in (0, 1]. It is high for new clients, rare reporters and small groups.
-func computePriority(client Client, group Group) float64 {
+// hasCapacity puts new clients, rare reporters and small groups first. One token beyond the burst is reserved for idle groups.
+func (p *Pacer) hasCapacity(client Client, group Group) bool {
 	if group.IsIdle && !client.IsNew {
-		return 1
+		return p.capacity.usedCount <= p.capacity.burstCount
 	}
-	return maxActivePriority * max(math.Sqrt(client.Balance), 1-group.RelativeSize)
+	return p.capacity.hasToken(max(math.Sqrt(client.Balance), 1-group.RelativeSize))
 }
 
 func (p *Pacer) getGroupLimiter(group uint64, now float64) *limiter {

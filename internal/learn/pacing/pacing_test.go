@@ -130,14 +130,16 @@ func TestCapacityGoesToNewClientsRareReportersAndSmallGroupsFirst(t *testing.T) 
 }
 
 func TestFloodOfNewClientsDoesNotStarveAnIdleGroup(t *testing.T) {
-	busy := Task{Capacity: Capacity{UpdatesPerSecond: 10, Reason: api.DeferralCapacity}}
-	idle, pacer := busy, &Pacer{}
-	idle.Group = Group{RelativeSize: 5, IsIdle: true}
-	for step := 1; step <= caseCount; step++ {
-		now := float64(step) / 1000
-		pacer.DecideCheckIn(busy, Client{IsEligible: true, IsNew: true, Balance: 1}, now)
-		if step%1000 == 0 && pacer.DecideCheckIn(idle, Client{IsEligible: true, Balance: 0.01}, now).Reason != "" {
-			t.Fatalf("the idle group's client is deferred at %v s", now)
+	for _, rate := range []float64{0.001, 10} {
+		busy := Task{Capacity: Capacity{UpdatesPerSecond: rate, Reason: api.DeferralCapacity}}
+		idle, pacer := busy, &Pacer{}
+		idle.Group = Group{RelativeSize: 5, IsIdle: true}
+		for step := 1; step <= caseCount; step++ {
+			now := float64(step) / 100 / rate
+			pacer.DecideCheckIn(busy, Client{IsEligible: true, IsNew: true, Balance: 1}, now)
+			if step%1000 == 0 && pacer.DecideCheckIn(idle, Client{IsEligible: true, Balance: 0.01}, now).Reason != "" {
+				t.Fatalf("the idle group's client is deferred at %v s, at the rate %v", now, rate)
+			}
 		}
 	}
 }

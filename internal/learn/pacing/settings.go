@@ -28,8 +28,8 @@ func (s Settings) GetTrafficShare() float64 {
 	return *s.TrafficShare
 }
 
-// Validate returns an error that names the first key whose value is out of range.
-func (s Settings) Validate(retireAfterSeconds float64) error {
+// ValidatePacing returns an error that names the first key whose value is out of range.
+func (s Settings) ValidatePacing(retireAfterSeconds float64) error {
 	const roundingError = 1e-9
 	maxInterval, share := GetMaxInterval(retireAfterSeconds), s.GetTrafficShare()
 	switch interval, rate := s.Pacing.MinUploadIntervalSeconds, s.Pacing.MaxGroupUpdatesPerHour; {

@@ -49,7 +49,7 @@ func TestInvalidSettingsNameTheirCause(t *testing.T) {
 		var settings Settings
 		err := json.Unmarshal([]byte(document), &settings)
 		if err == nil {
-			err = settings.Validate(retireAfterSeconds)
+			err = settings.ValidatePacing(retireAfterSeconds)
 		}
 		require.ErrorContains(t, err, expected)
 	}
@@ -70,7 +70,7 @@ func TestAdjacentTrafficRangesPartitionTheClients(t *testing.T) {
 		}
 	}
 	for arm, settings := range arms {
-		require.NoError(t, settings.Validate(retireAfterSeconds))
+		require.NoError(t, settings.ValidatePacing(retireAfterSeconds))
 		if expected := caseCount * settings.GetTrafficShare(); math.Abs(counts[arm]-expected) > 4*math.Sqrt(expected) {
 			t.Errorf("arm %d has %v of %d clients, expected the share %v", arm, counts[arm], caseCount, settings.GetTrafficShare())
 		}

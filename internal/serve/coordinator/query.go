@@ -74,7 +74,7 @@ func convertSamples(records []*ledgerpb.GroupSample) []api.GroupSample {
 			AppliedUpdateCount: record.AppliedUpdateCount, ReleaseCount: record.ReleaseCount, Support: record.Support,
 			ServedLoss: record.ServedLoss, LocalLoss: record.LocalLoss, WorseThanLocalShare: record.WorseThanLocalShare,
 		}
-		_ = json.Unmarshal(record.Metrics, &samples[index].Metrics) // A sample without metrics has no JSON.
+		_ = json.Unmarshal(record.Metrics, &samples[index].MetricSample) // A sample without metrics has no JSON.
 	}
 	return samples
 }

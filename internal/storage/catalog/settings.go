@@ -73,7 +73,7 @@ func (s Settings) Patch(partial json.RawMessage) (Settings, error) {
 		return Settings{}, fmt.Errorf("a quota is %v; expected a positive rate, or 0 for no limit", lowest)
 	}
 	return s, cmp.Or(
-		s.Grouping.Validate(), s.Settings.Validate(s.Grouping.RetireAfterSeconds), metric.ValidateDefinitions(s.Metrics), s.validatePrivacy(),
+		s.Grouping.Validate(), s.ValidatePacing(s.Grouping.RetireAfterSeconds), metric.ValidateDefinitions(s.Metrics), s.validatePrivacy(),
 	)
 }
 

@@ -3942,7 +3942,7 @@ type GroupSample struct {
 	ServedLoss          *float64 `protobuf:"fixed64,4,opt,name=served_loss,json=servedLoss,proto3,oneof" json:"served_loss,omitempty"`
 	LocalLoss           *float64 `protobuf:"fixed64,5,opt,name=local_loss,json=localLoss,proto3,oneof" json:"local_loss,omitempty"`
 	WorseThanLocalShare *float64 `protobuf:"fixed64,6,opt,name=worse_than_local_share,json=worseThanLocalShare,proto3,oneof" json:"worse_than_local_share,omitempty"`
-	// Opaque to the ledger: api.GroupSample.Metrics as JSON, or empty.
+	// Opaque to the ledger: api.MetricSample as JSON, or empty.
 	Metrics []byte `protobuf:"bytes,120,opt,name=metrics,proto3" json:"metrics,omitempty"`
 	// Set by the ledger.
 	Slot                 uint32 `protobuf:"varint,7,opt,name=slot,proto3" json:"slot,omitempty"`
