@@ -18,6 +18,7 @@ func (e *Epoch) releaseModel(ctx context.Context, seed *grouping.Seed, group *Gr
 	}
 	seed.GetState().Optimizer.Release(e.previous.Pool.GetConfig().GetOptimizerSettings(), release)
 	group.replaceCandidate(seed.GetState().Optimizer, e.newModel(release.Served), e.version, e.taskTime)
+	group.divideSnapshots(seed.GetState().Optimizer, aggregate)
 	group.Vectors[trailingModel], group.Vectors[priorModel] = e.newModel(release.Trailing), e.newModel(release.Prior.Model)
 	group.Vectors[secondMoments] = Values(release.Moments)
 	return nil
@@ -40,12 +41,7 @@ func (e *Epoch) readRelease(reader *vectorReader, seed *grouping.Seed, group *Gr
 // computeLead returns optimizer.Release.Lead. Without it, each update that was trained from a lagging served model would pull
 // the candidate back there. Only the other updates can correct the candidate's errors, so the pull returns as they become rare.
 func (g *Group) computeLead(reader *vectorReader, aggregate *aggregator.Aggregate) []float32 {
-	var laggingShare float64
-	for _, base := range aggregate.Bases {
-		if base.Lagging && !base.Initial {
-			laggingShare += base.Weight / aggregate.CoefficientSum
-		}
-	}
+	laggingShare := measureLaggingShare(aggregate)
 	if laggingShare == 0 {
 		return nil
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +19,10 @@ const snapshotPrefix, laggingSnapshotPrefix = "snapshot_", "lagging_"
 func IsSnapshot(name string) bool {
 	return strings.HasPrefix(name, snapshotPrefix) || strings.HasPrefix(name, laggingSnapshotPrefix)
 }
+
+// The two histories of a group together keep maxSnapshotCount models, and each at least minSnapshotCount.
+// laggingShareMemory is the mass over which their use is averaged.
+const maxSnapshotCount, minSnapshotCount, laggingShareMemory = 8, 2, 200
 
 // modelHistory holds the kept versions of a model that clients train from. A stale update's base is interpolated from them.
 type modelHistory struct {
@@ -53,8 +58,38 @@ func (g *Group) addSnapshot(history modelHistory, version uint64, taskTime float
 	}
 	g.Vectors[history.formatSnapshotName(history.currentVersion)] = history.current
 	history.snapshots = history.snapshots.AddSnapshot(&optimizer.Snapshot{FirstVersion: history.currentVersion, LastVersion: version - 1, ReplacedAt: taskTime})
+	otherCount := 0
+	for name := range g.Vectors {
+		if IsSnapshot(name) && !strings.HasPrefix(name, history.snapshotPrefix) {
+			otherCount++
+		}
+	}
+	return g.limitSnapshots(history, max(maxSnapshotCount-max(otherCount, minSnapshotCount), minSnapshotCount))
+}
+
+func (g *Group) limitSnapshots(history modelHistory, maxCount int) optimizer.Snapshots {
+	history.snapshots = history.snapshots.LimitCount(maxCount)
 	g.dropUnlistedSnapshots(history)
 	return history.snapshots
+}
+
+// divideSnapshots gives each history a part of maxSnapshotCount in proportion to its recent use, which includes aggregate.
+// The clients of a small or unchecked group train from the candidate, and nearly all those of a large one from a lagging head.
+func (g *Group) divideSnapshots(state *optimizer.State, aggregate *aggregator.Aggregate) {
+	rate := aggregate.Mass / (aggregate.Mass + min(state.ReleasedMass, laggingShareMemory))
+	state.LaggingShare += rate * (measureLaggingShare(aggregate) - state.LaggingShare)
+	laggingCount := minSnapshotCount + int(math.Round(state.LaggingShare*(maxSnapshotCount-2*minSnapshotCount)))
+	g.Check.LaggingSnapshots = g.limitSnapshots(g.getLaggingHistory(), laggingCount)
+	state.Snapshots = g.limitSnapshots(g.getCandidateHistory(state), maxSnapshotCount-laggingCount)
+}
+
+func measureLaggingShare(aggregate *aggregator.Aggregate) (share float64) {
+	for _, base := range aggregate.Bases {
+		if base.Lagging && !base.Initial {
+			share += base.Weight / aggregate.CoefficientSum
+		}
+	}
+	return share
 }
 
 func (g *Group) dropUnlistedSnapshots(history modelHistory) {

@@ -2,36 +2,38 @@ package optimizer
 
 import "slices"
 
-const (
-	maxSnapshotCount = 6
-	// snapshotLifetimeSeconds is the age of the oldest base model that the snapshots cover. The oldest snapshot stands in for earlier ones.
-	snapshotLifetimeSeconds = 12 * 3600
-)
+// snapshotLifetimeSeconds is the age of the oldest base model that the snapshots cover. The oldest snapshot stands in for earlier ones.
+const snapshotLifetimeSeconds = 12 * 3600
 
 // Snapshots describe the kept former versions of one model, oldest first.
 type Snapshots []*Snapshot
 
-// AddSnapshot returns the snapshots with the model that is being replaced, and without those that are no longer kept.
-// The gaps between the kept ones grow in proportion to their age. A model that was served for long, such as
-// through a community's idle hours, would leave a long gap, and so is kept.
+// AddSnapshot returns the snapshots with the model that is being replaced, and without those that have expired.
 func (s Snapshots) AddSnapshot(latest *Snapshot) Snapshots {
 	snapshots := append(slices.Clone(s), latest)
 	for len(snapshots) > 1 && latest.ReplacedAt-snapshots[1].ReplacedAt > snapshotLifetimeSeconds {
 		snapshots = snapshots[1:]
 	}
-	if len(snapshots) > maxSnapshotCount {
+	return snapshots
+}
+
+// LimitCount returns at most maxCount of the snapshots, which must be at least 2, since the oldest and the latest are kept.
+// The gaps between the kept ones grow in proportion to their age. A model that was served for long, such as
+// through a community's idle hours, would leave a long gap, and so is kept.
+func (s Snapshots) LimitCount(maxCount int) Snapshots {
+	for len(s) > maxCount {
 		computeRelativeGap := func(index int) float64 {
-			return float64(snapshots[index+1].FirstVersion-snapshots[index-1].LastVersion) / float64(latest.LastVersion+1-snapshots[index].LastVersion)
+			return float64(s[index+1].FirstVersion-s[index-1].LastVersion) / float64(s[len(s)-1].LastVersion+1-s[index].LastVersion)
 		}
 		droppedIndex := 1
-		for index := 2; index < len(snapshots)-1; index++ {
+		for index := 2; index < len(s)-1; index++ {
 			if computeRelativeGap(index) < computeRelativeGap(droppedIndex) {
 				droppedIndex = index
 			}
 		}
-		snapshots = slices.Delete(snapshots, droppedIndex, droppedIndex+1)
+		s = slices.Concat(s[:droppedIndex], s[droppedIndex+1:])
 	}
-	return snapshots
+	return s
 }
 
 // InterpolateModel expresses the model that was served at version by one or two kept models, whose shares sum to 1.

@@ -6,14 +6,15 @@ import (
 )
 
 func TestSnapshotsKeepAModelThatWasServedForLong(t *testing.T) {
-	const idleBegin, idleEnd, servedVersion = 300, 5000, 6000
+	const idleBegin, idleEnd, servedVersion, maxSnapshotCount = 300, 5000, 6000, 6
 	state := NewState()
 	for version := uint64(0); version < servedVersion; version++ {
 		firstVersion := version
 		if version == idleBegin {
 			version = idleEnd
 		}
-		state.Snapshots = Snapshots(state.Snapshots).AddSnapshot(&Snapshot{FirstVersion: firstVersion, LastVersion: version, ReplacedAt: float64(version)})
+		latest := &Snapshot{FirstVersion: firstVersion, LastVersion: version, ReplacedAt: float64(version)}
+		state.Snapshots = Snapshots(state.Snapshots).AddSnapshot(latest).LimitCount(maxSnapshotCount)
 	}
 	if len(state.Snapshots) > maxSnapshotCount {
 		t.Errorf("there are %d snapshots, expected at most %d", len(state.Snapshots), maxSnapshotCount)

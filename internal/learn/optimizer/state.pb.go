@@ -46,6 +46,8 @@ type State struct {
 	Displaced bool `protobuf:"varint,17,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// The former served models that the group keeps, oldest first.
 	Snapshots []*Snapshot `protobuf:"bytes,11,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// The running mean of the share of a release that was trained from a served model which lagged behind the candidate.
+	LaggingShare float64 `protobuf:"fixed64,20,opt,name=lagging_share,json=laggingShare,proto3" json:"lagging_share,omitempty"`
 	// Set in the one group that stores the trunk.
 	Trunk         *Trunk `protobuf:"bytes,19,opt,name=trunk,proto3" json:"trunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -164,6 +166,13 @@ func (x *State) GetSnapshots() []*Snapshot {
 		return x.Snapshots
 	}
 	return nil
+}
+
+func (x *State) GetLaggingShare() float64 {
+	if x != nil {
+		return x.LaggingShare
+	}
+	return 0
 }
 
 func (x *State) GetTrunk() *Trunk {
@@ -301,7 +310,7 @@ var File_internal_learn_optimizer_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\x83\x04\n" +
+	"$internal/learn/optimizer/state.proto\x12\x0eacfl.optimizer\"\xa8\x04\n" +
 	"\x05State\x12#\n" +
 	"\rreleased_mass\x18\x01 \x01(\x01R\freleasedMass\x12*\n" +
 	"\x11last_release_mass\x18\x02 \x01(\x01R\x0flastReleaseMass\x12%\n" +
@@ -317,7 +326,8 @@ const file_internal_learn_optimizer_state_proto_rawDesc = "" +
 	" \x01(\x01R\n" +
 	"momentMass\x12\x1c\n" +
 	"\tdisplaced\x18\x11 \x01(\bR\tdisplaced\x126\n" +
-	"\tsnapshots\x18\v \x03(\v2\x18.acfl.optimizer.SnapshotR\tsnapshots\x12+\n" +
+	"\tsnapshots\x18\v \x03(\v2\x18.acfl.optimizer.SnapshotR\tsnapshots\x12#\n" +
+	"\rlagging_share\x18\x14 \x01(\x01R\flaggingShare\x12+\n" +
 	"\x05trunk\x18\x13 \x01(\v2\x15.acfl.optimizer.TrunkR\x05trunkJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\f\x10\rJ\x04\b\b\x10\tJ\x04\b\x0e\x10\x0f\"]\n" +
 	"\x05Trunk\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
