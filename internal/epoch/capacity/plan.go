@@ -28,23 +28,22 @@ type Plan struct {
 	// DiskBytes is the space that a majority of the voters has for the task.
 	DiskBytes int64
 
-	footprint       engine.Footprint
-	definitionBytes int64
-	// groupBytes is what a node stores of one group.
-	groupBytes int64
+	footprint engine.Footprint
+	// groupBytes is what a node stores of one group, and taskBytes what it stores for any number of them.
+	taskBytes, groupBytes int64
 }
 
 // NewPlan returns the plan of a task with the layout, settings and privacy of state, while all voters run.
 func NewPlan(state *engine.State, definitionBytes int64, voterCount int, diskBytes int64) Plan {
 	footprint := state.GetFootprint()
-	groupBytes := footprint.DownloadableBytes + footprint.OwnedBytes + footprint.FormerBytes
-	return Plan{diskBytes, footprint, definitionBytes, groupBytes / int64(blob.CountDataShards(voterCount))}
+	shardCount := int64(blob.CountDataShards(voterCount))
+	return Plan{diskBytes, footprint, definitionBytes + footprint.TaskBytes/shardCount, footprint.GroupBytes / shardCount}
 }
 
 // CountNodeBytes returns the space that each node needs for groupCount groups.
 func (p Plan) CountNodeBytes(groupCount int) int64 {
 	blobBytes := int64(groupCount)*p.groupBytes + plannedEpochCount*p.footprint.BoundEpochBytes(groupCount, math.MaxInt)
-	return p.definitionBytes + blobBytes + blobBytes/headroomDivisor
+	return p.taskBytes + blobBytes + blobBytes/headroomDivisor
 }
 
 // CheckGroupCount returns an error that names both sizes, unless the disks carry groupCount groups.

@@ -1,41 +1,54 @@
 package engine
 
-// These count the model-sized vectors that a group stores once its history is complete.
 const (
-	// Clients download these, so every node stores them whole. One is the group's share of the former entries.
-	downloadableVectorCount = 5
-	// Only the group's owner reads these: the optimizer's state.
-	ownedVectorCount = 4
-	// These are snapshots and checkpoints.
-	formerVectorCount = 17
+	// groupEntryCount counts a group's head, its share of the former entries, and its hourly and daily checkpoints.
+	groupEntryCount = 2 + 2*checkpointsPerKind
+	// groupModelCount adds the snapshots, and the candidate, frozen, passed, trailing and prior models.
+	groupModelCount = groupEntryCount + maxSnapshotCount + 5
+	// A release computes the candidate, the trailing and prior models, and the best point of a trial.
+	releasedModelCount = 4
 )
 
 // Footprint bounds the bytes of a task's vectors for any number of groups. Nodes plan and reserve disk space by it.
+// It does not cover the exact models of an earlier format, or of a group that has diverged beyond 2^120.
 type Footprint struct {
-	// DownloadableBytes, OwnedBytes and FormerBytes are what one group stores once its history is complete.
-	DownloadableBytes, OwnedBytes, FormerBytes int64
+	// GroupBytes is what one group stores once its history is complete.
+	// TaskBytes is what the task now stores besides: the trunk, the spare seeds, and the checkpoints of folds.
+	// A fold ends a group, so it never raises the total.
+	GroupBytes, TaskBytes int64
 
-	vectorBytes, rowSumBytes, signatureBytes int64
-	// closedWindowBytes is what a private group that awaits a release writes again with its open window, beyond the model that no trial releases.
-	closedWindowBytes           int64
-	maxReleaseCount, spareCount int
+	// learnerBytes is the size of the exact vectors that a release computes.
+	modelBytes, bufferBytes, learnerBytes, signatureBytes int64
+	maxReleaseCount, spareCount                           int
 }
 
-// GetFootprint depends only on the layout, the settings and the privacy of s.
+// GetFootprint depends only on the layout, the settings, the privacy, the audit and the folds of s.
 func (s *State) GetFootprint() Footprint {
-	layout := s.Layout
+	layout, exactBytes := s.Layout, 4*int64(s.Layout.ParameterCount)
 	f := Footprint{
-		// The short vectors of a group have a value for each row or statistic, and there are no more of them than of the long ones.
-		vectorBytes:     4 * int64(layout.ParameterCount+layout.Geometry.CountRows()+s.countSlotValues()),
-		rowSumBytes:     4 * int64(s.newAggregator().CountSumValues()-layout.Geometry.Length),
+		modelBytes:      int64(layout.Geometry.CountModelBytes()),
+		bufferBytes:     4 * int64(s.newAggregator().CountSumValues()+s.countSlotValues()),
+		learnerBytes:    4 * int64(layout.Geometry.CountRows()),
 		signatureBytes:  4 * int64(layout.SignatureSize),
 		maxReleaseCount: s.CountMaxReleases(maxBudgetSeconds),
 		spareCount:      s.Pool.GetConfig().SpareSeeds,
 	}
-	f.DownloadableBytes, f.FormerBytes = downloadableVectorCount*f.vectorBytes, formerVectorCount*f.vectorBytes
-	f.OwnedBytes = ownedVectorCount*f.vectorBytes + f.rowSumBytes
+	if s.HasAudit() {
+		f.learnerBytes += exactBytes
+	}
 	if s.Privacy != nil {
-		f.closedWindowBytes = f.vectorBytes
+		// It has an open and a closed window, and two velocities.
+		f.bufferBytes, f.learnerBytes = 2*f.bufferBytes, f.learnerBytes+2*exactBytes
+	}
+	// Each seed has a centroid, and each entry a region of twice that length.
+	f.GroupBytes = groupModelCount*f.modelBytes + f.bufferBytes + f.learnerBytes + (1+2*groupEntryCount)*f.signatureBytes
+	f.TaskBytes = f.modelBytes + int64(f.spareCount)*f.signatureBytes
+	for _, group := range s.Groups {
+		for _, checkpoint := range group.Checkpoints {
+			if checkpoint.Fold != nil {
+				f.TaskBytes += 2 * (f.modelBytes + 3*f.signatureBytes)
+			}
+		}
 	}
 	return f
 }
@@ -43,11 +56,8 @@ func (s *State) GetFootprint() Footprint {
 // BoundEpochBytes returns the most bytes that StepSeed computes, for all seeds together, in an epoch of updateCount updates.
 func (f Footprint) BoundEpochBytes(groupCount, updateCount int) int64 {
 	releaseCount := min(groupCount, f.maxReleaseCount)
-	// A group that is not released computes one vector, and its row sums, only if it has an update.
-	bufferCount := min(updateCount, groupCount-releaseCount)
-	vectorCount := releasedVectorCount*releaseCount + (bufferedVectorCount-1)*(groupCount-releaseCount) + bufferCount +
-		2*(groupCount/EpochsPerArchivedCheckpoint+1)
-	// Each seed has a centroid, and each group can get a region of twice that length.
-	return int64(vectorCount)*f.vectorBytes + int64(releaseCount+bufferCount)*f.rowSumBytes + int64(bufferCount)*f.closedWindowBytes +
+	// A group that is not released can compute the best point of a trial, and its buffer if it has an update. One also computes the trunk.
+	modelCount := releasedModelCount*releaseCount + groupCount - releaseCount + 1
+	return int64(modelCount)*f.modelBytes + int64(releaseCount)*f.learnerBytes + int64(min(updateCount, groupCount))*f.bufferBytes +
 		int64(3*groupCount+f.spareCount)*f.signatureBytes
 }

@@ -143,7 +143,8 @@ func (h *registryHistory) checkEntriesAreImmutable() {
 		}
 		for _, entry := range entries {
 			if h.entries[entry.ID] == nil {
-				first := entry.ReplaceStorage(slices.Clone(entry.Model.(Values)))
+				first := new(*entry)
+				first.Model = slices.Clone(entry.Model.(Values))
 				if region, hasRegion := entry.Coverage.Region.(Values); hasRegion {
 					first.Coverage.Region = slices.Clone(region)
 				}

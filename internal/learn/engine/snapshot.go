@@ -15,8 +15,7 @@ import (
 // These start the names of a former candidate, and of a former served model that lagged behind the candidate.
 const snapshotPrefix, laggingSnapshotPrefix = "snapshot_", "lagging_"
 
-// IsSnapshot reports whether the vector with that name serves only as the base of stale updates, so that a node may store it rounded.
-func IsSnapshot(name string) bool {
+func isSnapshot(name string) bool {
 	return strings.HasPrefix(name, snapshotPrefix) || strings.HasPrefix(name, laggingSnapshotPrefix)
 }
 
@@ -60,7 +59,7 @@ func (g *Group) addSnapshot(history modelHistory, version uint64, taskTime float
 	history.snapshots = history.snapshots.AddSnapshot(&optimizer.Snapshot{FirstVersion: history.currentVersion, LastVersion: version - 1, ReplacedAt: taskTime})
 	otherCount := 0
 	for name := range g.Vectors {
-		if IsSnapshot(name) && !strings.HasPrefix(name, history.snapshotPrefix) {
+		if isSnapshot(name) && !strings.HasPrefix(name, history.snapshotPrefix) {
 			otherCount++
 		}
 	}

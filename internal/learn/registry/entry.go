@@ -84,13 +84,6 @@ type Entry struct {
 	IsChecked bool
 }
 
-// ReplaceStorage returns a copy of the entry that reads its values from model, which must have the same ones.
-func (e *Entry) ReplaceStorage(model Vector) *Entry {
-	next := *e
-	next.Model = model
-	return &next
-}
-
 // Withdrawal holds the entries of one group that a rollback has withdrawn: those after After, up to and including Last.
 type Withdrawal struct {
 	// After is the restored entry if Last.Group published it, and otherwise the zero ID.

@@ -1,38 +1,17 @@
 package catalog
 
 import (
-	"math"
-	"math/rand/v2"
+	"slices"
 	"testing"
 
-	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-func TestRoundingErrorIsRelativeToTheMovementOfEachRow(t *testing.T) {
-	const rowLength = 100
-	// The first and last rows are statistics, which no tensor of the geometry covers.
-	movements := []float32{1e12, 1e-3, 0, 1, 1e-44, math.MaxFloat32}
-	random := rand.New(rand.NewPCG(1, 1))
-	var initial, values []float32
-	for _, movement := range movements {
-		for index := range rowLength {
-			initial = append(initial, float32(index%2)*random.Float32())
-			values = append(values, initial[len(values)]+movement*min(1, 3*random.Float32()-1))
-		}
-	}
-	geometry := &tensor.Geometry{Length: len(values)}
-	geometry.AddTensor(rowLength, []int{4, rowLength}, initial[rowLength:5*rowLength])
-	blocks := encodeRoundedModel(values, initial, geometry)[len(roundedModelHeader):]
-	if expected := 2*len(values) + blockHeaderBytes*len(movements); len(blocks) != expected {
-		t.Errorf("the blocks have %d bytes, expected %d", len(blocks), expected)
-	}
-	for index, actual := range require.Value(decodeRoundedModel(blocks, initial)) {
-		// Rounding the result to a float32 can double the error.
-		if bound := float64(movements[index/rowLength]) / 32000; !(math.Abs(float64(actual-values[index])) <= bound) {
-			t.Errorf("value %d is %g, expected %g within %g", index, actual, values[index], bound)
-		}
-	}
+func TestSnapshotOfAnEarlierFormatIsDecoded(t *testing.T) {
+	// The steps are 0.5 and 2.
+	blocks, initial := []byte{2, 0, 0, 0, 0, 0x3f, 3, 0, 0xff, 0xff, 1, 0, 0, 0, 0, 0x40, 0, 1}, []float32{10, 20, 30}
+	actual, expected := require.Value(decodeRoundedModel(blocks, initial)), []float32{11.5, 19.5, 542}
+	require.True(t, slices.Equal(actual, expected), "the model is %v, expected %v", actual, expected)
 	_, err := decodeRoundedModel(blocks[:len(blocks)-1], initial)
-	require.ErrorContains(t, err, "expected 600 values")
+	require.True(t, err != nil, "a truncated model was decoded")
 }
