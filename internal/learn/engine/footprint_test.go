@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -105,22 +104,17 @@ func TestAgedGroupOfALargeModelStoresAtMostEightTimesItsSize(t *testing.T) {
 }
 
 func TestSnapshotsGoToTheHistoryThatClientsTrainFrom(t *testing.T) {
-	for evaluatorCount, usesCandidate := range map[int]bool{30: true, 2: false} {
+	// Every client of a small task is sampled, and so trains from the candidate. Few of a large and busy one are.
+	for clientCount, expectedCount := range map[uint64]int{100: maxSnapshotCount - minSnapshotCount, 1e6: minSnapshotCount} {
 		c := newCheckedTraining(t, []float32{1})
-		c.clientRate = 0.01
+		c.clientRate, c.ClientCount = 0.001, clientCount
 		for range 60 {
-			c.TaskTime += 60
-			c.evaluatorShare = 1
-			updates := c.runRounds(30, 1)[:evaluatorCount]
-			for index, update := range c.trainClients(30-evaluatorCount, 1) {
-				update.Client = grouping.ClientKey{byte(index), 1, 1, 1}
-				updates = append(updates, update)
-			}
-			c.runEpoch(updates, c.reports[c.Version]...)
+			c.TaskTime++
+			c.runEpoch(c.runRounds(200, 1), c.reports[c.Version]...)
 		}
 		count, laggingCount := len(c.Pool.GetSeed(1).GetState().Optimizer.Snapshots), len(c.Groups[1].Check.LaggingSnapshots)
-		require.True(t, count != laggingCount && count > laggingCount == usesCandidate && count+laggingCount == maxSnapshotCount,
-			"with %d evaluators of 30, the candidate has %d snapshots and the head %d", evaluatorCount, count, laggingCount)
+		require.True(t, count == expectedCount && count+laggingCount == maxSnapshotCount,
+			"with %d clients, the candidate has %d snapshots and the head %d, expected %d of %d", clientCount, count, laggingCount, expectedCount, maxSnapshotCount)
 	}
 }
 

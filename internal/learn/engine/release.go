@@ -17,8 +17,7 @@ func (e *Epoch) releaseModel(ctx context.Context, seed *grouping.Seed, group *Gr
 		return reader.err
 	}
 	seed.GetState().Optimizer.Release(e.previous.Pool.GetConfig().GetOptimizerSettings(), release)
-	group.replaceCandidate(seed.GetState().Optimizer, e.newModel(release.Served), e.version, e.taskTime)
-	group.divideSnapshots(seed.GetState().Optimizer, aggregate)
+	group.releaseCandidate(seed.GetState().Optimizer, aggregate, e.newModel(release.Served), e.version, e.taskTime)
 	group.Vectors[trailingModel], group.Vectors[priorModel] = e.newModel(release.Trailing), e.newModel(release.Prior.Model)
 	group.Vectors[secondMoments] = Values(release.Moments)
 	return nil

@@ -72,13 +72,14 @@ func (g *Group) limitSnapshots(history modelHistory, maxCount int) optimizer.Sna
 	return history.snapshots
 }
 
-// divideSnapshots gives each history a part of maxSnapshotCount in proportion to its recent use, which includes aggregate.
+// releaseCandidate is replaceCandidate for the step of aggregate. It gives each history a part of maxSnapshotCount by its recent use.
 // The clients of a small or unchecked group train from the candidate, and nearly all those of a large one from a lagging head.
-func (g *Group) divideSnapshots(state *optimizer.State, aggregate *aggregator.Aggregate) {
+func (g *Group) releaseCandidate(state *optimizer.State, aggregate *aggregator.Aggregate, model Vector, version uint64, taskTime float64) {
 	rate := aggregate.Mass / (aggregate.Mass + min(state.ReleasedMass, laggingShareMemory))
 	state.LaggingShare += rate * (measureLaggingShare(aggregate) - state.LaggingShare)
 	laggingCount := minSnapshotCount + int(math.Round(state.LaggingShare*(maxSnapshotCount-2*minSnapshotCount)))
 	g.Check.LaggingSnapshots = g.limitSnapshots(g.getLaggingHistory(), laggingCount)
+	g.replaceCandidate(state, model, version, taskTime)
 	state.Snapshots = g.limitSnapshots(g.getCandidateHistory(state), maxSnapshotCount-laggingCount)
 }
 
