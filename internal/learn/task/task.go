@@ -26,9 +26,9 @@ const (
 	MaxAbsoluteValue = 1e6
 	// MaxStatisticValue replaces it for a running statistic, since a variance is a square.
 	MaxStatisticValue = MaxAbsoluteValue * MaxAbsoluteValue
-	MaxParameterCount = 1 << 23
+	MaxParameterCount = 1 << 25
 	// MaxTaskBytes fits 1 GiB of frozen tensors beside the largest trainable model with its signature scales.
-	MaxTaskBytes   = 1<<30 + 128<<20
+	MaxTaskBytes   = 1<<30 + 8*MaxParameterCount + 64<<20
 	MaxTensorCount = 4096
 	MaxNameBytes   = 256
 

@@ -127,7 +127,7 @@ func startCluster(t *testing.T, nodeCount int, options verify.Options) *cluster 
 		options.Endpoints = append(options.Endpoints, "http://"+formatHTTPAddress(founder.nodeID))
 	}
 	options.HTTPClient, options.RecoveryTimeout = &http.Client{Transport: c.httpTransport}, recoveryTimeout
-	options.ParameterCount, options.SignatureSize = 2048, 256
+	options.ParameterCount, options.SignatureSize = *scheduleParameterCount, 256
 	options.Encoding = []api.Encoding{api.EncodingF32, api.EncodingI8}[options.Seed%2]
 	var err error
 	c.admin, err = client.NewAdmin(client.Options{Endpoints: options.Endpoints, HTTPClient: options.HTTPClient}, "")

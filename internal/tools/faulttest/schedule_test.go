@@ -19,12 +19,13 @@ import (
 )
 
 var (
-	firstSeed         = flag.Uint64("first-seed", 1, "seed of the first schedule")
-	seedCount         = flag.Uint64("seeds", 2, "number of schedules")
-	nodeCount         = flag.Int("nodes", 0, "node count (default: 3 to 5, by seed)")
-	loadDuration      = flag.Duration("duration", 180*time.Second, "simulated duration of a schedule")
-	operationInterval = flag.Duration("operation-interval", 4*time.Second, "mean simulated time between the operator's merges and splits")
-	faultNames        = flag.String("faults", "", "comma-separated names of the faults to inject (default: all)")
+	firstSeed              = flag.Uint64("first-seed", 1, "seed of the first schedule")
+	seedCount              = flag.Uint64("seeds", 2, "number of schedules")
+	nodeCount              = flag.Int("nodes", 0, "node count (default: 3 to 5, by seed)")
+	loadDuration           = flag.Duration("duration", 180*time.Second, "simulated duration of a schedule")
+	operationInterval      = flag.Duration("operation-interval", 4*time.Second, "mean simulated time between the operator's merges and splits")
+	scheduleParameterCount = flag.Int("parameters", 2048, "parameters of the model; from 1,048,576 an exact vector has several chunks")
+	faultNames             = flag.String("faults", "", "comma-separated names of the faults to inject (default: all)")
 )
 
 // runWithEachSeed runs test in a synctest bubble for each seed that the flags select.

@@ -22,7 +22,7 @@ _PATHS = {
     "frozen": "/v1/task/frozen",
 }
 # A node's limit on the size of a task.
-_MAX_BODY_BYTES = (1024 + 128) << 20
+_MAX_BODY_BYTES = (1024 + 320) << 20
 # A round copies its model about 12 times, to isolate the learner. Larger frozen tensors are shared.
 _MAX_COPIED_FROZEN_BYTES = 16 << 20
 

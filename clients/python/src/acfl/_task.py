@@ -16,6 +16,7 @@ from acfl._safetensors import Array, BFloat16, convert_array, encode_tensors
 
 _SIGNATURE_SCALE_PREFIX = "__signature_scale__."
 _MIN_PACKED_PARAMETER_COUNT = 500_000
+_MAX_PARAMETER_COUNT = 1 << 25
 # Fits the four header entries of a packed tensor with the longest name.
 _MAX_HEADER_BYTES_PER_TENSOR = 8192
 
@@ -213,9 +214,13 @@ def encode_task(
         client_config: Any JSON value. Operators can change it while the task runs.
         shared_statistics: Running statistics among frozen that the cluster averages after all,
             unless the task is private, or exists with frozen ones.
+
+    Raises:
+        ValueError: The model has more than 33,554,432 trainable parameters.
     """
     aliases = dict(aliases or {})
     tensors: dict[str, Array | BFloat16] = {}
+    trainable_count = 0
     for name, tensor in parameters.items():
         if name in aliases:
             continue
@@ -229,10 +234,16 @@ def encode_task(
             raise ValueError(f"tensor {name!r} is complex; freeze it, or train its two real parts")
         if name not in frozen and values.dtype.kind == "f" and np.isfinite(values).all():
             values = values.astype(np.float32, copy=False)
+            trainable_count += values.size
             if signature_scales is not None and name in signature_scales:
                 scales = signature_scales[name]
                 tensors[_SIGNATURE_SCALE_PREFIX + name] = np.asarray(scales, dtype=np.float32)
         tensors[name] = values
+    if trainable_count > _MAX_PARAMETER_COUNT:
+        raise ValueError(
+            f"the model has {trainable_count:,} trainable parameters, "
+            f"and the limit is {_MAX_PARAMETER_COUNT:,}; freeze some tensors"
+        )
     options = {
         "frozen": sorted(set(frozen) - aliases.keys()),
         "aliases": aliases,

@@ -9,7 +9,7 @@ import java.nio.FloatBuffer;
 final class CompressedReference {
   private static final String SEED_TENSOR = "__sketch_seed__";
   private static final int MAX_SIGNATURE_SIZE = 1 << 16;
-  private static final int MAX_PARAMETER_COUNT = 1 << 23;
+  private static final int MAX_PARAMETER_COUNT = 1 << 25;
 
   private CompressedReference() {}
 
