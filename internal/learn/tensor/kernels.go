@@ -159,6 +159,14 @@ func DecodeFloats(data []byte) ([]float32, error) {
 	return x, nil
 }
 
+// ShareFloats is DecodeFloats without the copy: the result may share the memory of data.
+func ShareFloats(data []byte) ([]float32, error) {
+	if x := viewFloats(data); x != nil && len(data)%4 == 0 {
+		return x, nil
+	}
+	return DecodeFloats(data)
+}
+
 func encodeF32(destination []byte, x []float32) {
 	if !cpu.IsBigEndian {
 		copy(destination, viewBytes(x))

@@ -18,18 +18,6 @@ import (
 // vectorRange selects length values from offset on, of a blob that has totalLength.
 type vectorRange struct{ offset, length, totalLength uint64 }
 
-func (s *Store) readRange(ctx context.Context, digest []byte, part vectorRange) ([]float32, error) {
-	data, err := s.ReadBlob(ctx, digest)
-	if err != nil {
-		return nil, err
-	}
-	values, isVector := bytes.CutPrefix(data, vectorHeader)
-	if end := part.offset + part.length; !isVector || 4*end > uint64(len(values)) {
-		return nil, fmt.Errorf("blob %x is not a vector of at least %d values", digest, end)
-	}
-	return tensor.DecodeFloats(values[4*part.offset:][:4*part.length])
-}
-
 // decodeVectors adds the named vectors of record to vectors.
 func (s *Store) decodeVectors(record *ledgerpb.Seed, vectors map[string]engine.Vector) {
 	var totalLength uint64

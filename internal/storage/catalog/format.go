@@ -14,13 +14,14 @@ import (
 //	"vec" | format version (1) | little-endian float32 values
 var vectorHeader = []byte{'v', 'e', 'c', 1}
 
-// archivedVectorHeader differs only so that the same values get another digest.
+// Earlier releases also stored the same values under archivedVectorHeader.
 var archivedVectorHeader = []byte{'a', 'r', 'c', 1}
 
 func encodeVector(header []byte, values []float32) []byte {
 	return bytes.Join([][]byte{header, tensor.AliasFloats(values)}, nil)
 }
 
+// decodeVector returns values that may share the memory of data.
 func decodeVector(data []byte) ([]float32, error) {
 	values, found := bytes.CutPrefix(data, vectorHeader)
 	if !found {
@@ -29,53 +30,68 @@ func decodeVector(data []byte) ([]float32, error) {
 	if !found {
 		return nil, fmt.Errorf("vector blob does not start with %q", vectorHeader)
 	}
-	return tensor.DecodeFloats(values)
+	return tensor.ShareFloats(values)
+}
+
+// ReadVector returns a copy of the values of a vector blob.
+func (s *Store) ReadVector(ctx context.Context, digest []byte) ([]float32, error) {
+	return blobVector{store: s, digest: digest}.ReadValues(ctx)
 }
 
 // ReadValues implements engine.Vector.
 func (v blobVector) ReadValues(ctx context.Context) ([]float32, error) {
-	if v.part.length > 0 {
-		return v.store.readRange(ctx, v.digest, v.part)
-	}
-	rounded, err := v.readRounded(ctx)
+	vector, err := v.readView(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if rounded != nil {
-		return rounded.ReadValues(ctx)
-	}
-	return v.store.ReadVector(ctx, v.digest)
+	return vector.ReadValues(ctx)
 }
 
 // StreamValues implements engine.Stream.
 func (v blobVector) StreamValues(ctx context.Context, visit func(offset int, values []float32)) error {
-	rounded, err := v.readRounded(ctx)
+	vector, err := v.readView(ctx)
 	if err != nil {
 		return err
 	}
-	if rounded != nil {
-		return rounded.StreamValues(ctx, visit)
+	if stream, isStream := vector.(engine.Stream); isStream {
+		return stream.StreamValues(ctx, visit)
 	}
-	values, err := v.ReadValues(ctx)
-	if err == nil {
-		visit(0, values)
-	}
-	return err
+	visit(0, vector.(engine.Values))
+	return nil
 }
 
-// readRounded returns nil if the vector is exact.
-func (v blobVector) readRounded(ctx context.Context) (*engine.Rounded, error) {
+// readView returns the vector in memory, which it shares with the cache.
+func (v blobVector) readView(ctx context.Context) (engine.Vector, error) {
 	data, err := v.store.ReadBlob(ctx, v.digest)
-	if err != nil || !tensor.IsRoundedModel(data) {
-		return nil, err
-	}
-	if state := v.store.GetLoaded(); state != nil {
-		return &engine.Rounded{Data: data, Reference: state.Task.InitialParameters}, nil
-	}
-	// A node that starts while a centroid is lost loads no state until the recovery.
-	definition, err := v.store.ReadTask(ctx, v.store.ledger.GetView().Control.Task)
 	if err != nil {
 		return nil, err
 	}
-	return &engine.Rounded{Data: data, Reference: definition.InitialParameters}, nil
+	if blocks, isOldSnapshot := bytes.CutPrefix(data, roundedModelHeader); isOldSnapshot || tensor.IsRoundedModel(data) {
+		initial, err := v.store.readInitialModel(ctx)
+		if err != nil || !isOldSnapshot {
+			return &engine.Rounded{Data: data, Reference: initial}, err
+		}
+		values, err := decodeRoundedModel(blocks, initial)
+		return engine.Values(values), err
+	}
+	values, err := decodeVector(data)
+	if err != nil || v.part.length == 0 {
+		return engine.Values(values), err
+	}
+	if end := v.part.offset + v.part.length; end > uint64(len(values)) {
+		return nil, fmt.Errorf("blob %x is not a vector of at least %d values", v.digest, end)
+	}
+	return engine.Values(values[v.part.offset:][:v.part.length]), nil
+}
+
+func (s *Store) readInitialModel(ctx context.Context) ([]float32, error) {
+	if state := s.GetLoaded(); state != nil {
+		return state.Task.InitialParameters, nil
+	}
+	// A node that starts while a centroid is lost loads no state until the recovery.
+	definition, err := s.ReadTask(ctx, s.ledger.GetView().Control.Task)
+	if err != nil {
+		return nil, err
+	}
+	return definition.InitialParameters, nil
 }

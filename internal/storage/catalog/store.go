@@ -3,9 +3,7 @@
 package catalog
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -173,21 +171,4 @@ func (s *Store) ReadBlob(ctx context.Context, manifest blob.Manifest) ([]byte, e
 // StreamChunk is blob.Store.StreamChunk.
 func (s *Store) StreamChunk(ctx context.Context, digest blob.Digest) ([]byte, error) {
 	return s.blobs.StreamChunk(ctx, digest, func() []uint64 { return s.ledger.GetView().Control.Voters })
-}
-
-// ReadVector returns a copy of the values of a vector blob.
-func (s *Store) ReadVector(ctx context.Context, digest []byte) ([]float32, error) {
-	data, err := s.ReadBlob(ctx, digest)
-	if err != nil {
-		return nil, err
-	}
-	blocks, isRounded := bytes.CutPrefix(data, roundedModelHeader)
-	if !isRounded {
-		return decodeVector(data)
-	}
-	state := s.GetLoaded()
-	if state == nil {
-		return nil, errors.New("a rounded model cannot be read before its task")
-	}
-	return decodeRoundedModel(blocks, state.Task.InitialParameters)
 }
