@@ -7,10 +7,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from mean_learner import MeanLearner
 
 import acfl
 from acfl._safetensors import encode_tensors
+from mean_learner import MeanLearner
 
 MAX_PARAMETER_COUNT = 33_554_432
 
