@@ -13,6 +13,7 @@ import (
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/review"
+	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
@@ -40,7 +41,7 @@ type backgroundReviewer struct {
 	queueMutex sync.Mutex
 	// queuedSamples and queuedErasures are guarded by queueMutex, which is taken after mutex.
 	// The samples are all later than their client's erasure.
-	queuedSamples  []review.Sample
+	queuedSamples  []queuedSample
 	queuedErasures []grouping.ClientKey
 
 	// The remaining fields belong to the driver's goroutine.
@@ -51,6 +52,13 @@ type backgroundReviewer struct {
 	intents   []grouping.Intent
 	// reviewedPool is the input of the last review that was started.
 	reviewedPool *grouping.Pool
+}
+
+// queuedSample has a signature that is still encoded, in byteCount bytes.
+type queuedSample struct {
+	update    grouping.Update
+	signature tensor.Floats
+	byteCount int
 }
 
 func newBackgroundReviewer(getGroupLimits func(*catalog.State) (int, int)) *backgroundReviewer {
@@ -89,7 +97,9 @@ func (b *backgroundReviewer) reviewInBackground(state *catalog.State) {
 		for _, client := range erasures {
 			b.reviewer.Forget(client)
 		}
-		b.reviewer.Observe(queued, state.GetTaskTime())
+		for _, sample := range queued {
+			b.reviewer.Observe([]review.Sample{{Update: sample.update, Signature: sample.signature.Decode()}}, state.GetTaskTime())
+		}
 		if state.Settings.ReviewerPaused {
 			return
 		}
@@ -104,7 +114,7 @@ func (b *backgroundReviewer) reviewInBackground(state *catalog.State) {
 	})
 }
 
-// getSampleLimit returns the number of signatures that fill maxQueuedSampleBytes.
+// getSampleLimit returns the number of signatures that fill maxQueuedSampleBytes in their largest encoding.
 func (e *sealedEpoch) getSampleLimit() int {
 	return maxQueuedSampleBytes / (4 * e.state.Task.SignatureSize)
 }
@@ -113,13 +123,19 @@ func (b *backgroundReviewer) queueSamples(published *sealedEpoch, samples []*epo
 	slices.SortFunc(samples, func(left, right *epochpb.Sample) int { return cmp.Compare(left.UpdateIndex, right.UpdateIndex) })
 	b.queueMutex.Lock()
 	defer b.queueMutex.Unlock()
-	freeCount := published.getSampleLimit() - len(b.queuedSamples)
-	for _, sample := range samples[:min(len(samples), freeCount)] {
-		signature, err := decodeSignature(sample.Signature, published.state.Task.SignatureSize)
+	freeBytes := maxQueuedSampleBytes
+	for _, sample := range b.queuedSamples {
+		freeBytes -= sample.byteCount
+	}
+	for _, sample := range samples {
+		if freeBytes -= len(sample.Signature); freeBytes < 0 {
+			break
+		}
+		signature, err := parseSignature(sample.Signature, published.state.Task.SignatureSize)
 		if err != nil {
 			return fmt.Errorf("decode sample: %w", err)
 		}
-		b.queuedSamples = append(b.queuedSamples, review.Sample{Update: published.updates[sample.UpdateIndex], Signature: signature})
+		b.queuedSamples = append(b.queuedSamples, queuedSample{published.updates[sample.UpdateIndex], signature, len(sample.Signature)})
 	}
 	return nil
 }
@@ -128,7 +144,7 @@ func (b *backgroundReviewer) queueErasures(clients []grouping.ClientKey) {
 	b.queueMutex.Lock()
 	defer b.queueMutex.Unlock()
 	b.queuedErasures = append(b.queuedErasures, clients...)
-	b.queuedSamples = slices.DeleteFunc(b.queuedSamples, func(sample review.Sample) bool { return slices.Contains(clients, sample.Client) })
+	b.queuedSamples = slices.DeleteFunc(b.queuedSamples, func(sample queuedSample) bool { return slices.Contains(clients, sample.update.Client) })
 }
 
 // collectIntents returns the intents of the last review, or none if it is still running.

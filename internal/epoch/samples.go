@@ -17,12 +17,16 @@ func encodeSample(updateIndex int, signature []float32) *epochpb.Sample {
 	return &epochpb.Sample{UpdateIndex: uint32(updateIndex), Signature: builder.Encode()}
 }
 
-func decodeSignature(body []byte, size int) ([]float32, error) {
+func parseSignature(body []byte, size int) (tensor.Floats, error) {
 	file, err := tensor.Parse(body)
 	if err != nil {
-		return nil, err
+		return tensor.Floats{}, err
 	}
-	signature, err := file.GetFloats(api.SignatureTensor, []int{size})
+	return file.GetFloats(api.SignatureTensor, []int{size})
+}
+
+func decodeSignature(body []byte, size int) ([]float32, error) {
+	signature, err := parseSignature(body, size)
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func (r *Runner) storeSamples(sealed *sealedEpoch, samples []*epochpb.Sample) {
 			records[index].ArrivedAt = now
 		}
 	}
-	r.Samples.AddRecords(records, review.MaxSampleBytes/max(len(sealed.view.Control.Voters), 1))
+	r.Samples.AddRecords(records, review.MinSampleBytes/max(len(sealed.view.Control.Voters), 1))
 }
 
 // MaintainSamples removes the erased and the absent clients from the stored samples and saves them, periodically and when ctx ends.

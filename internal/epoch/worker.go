@@ -18,6 +18,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/review"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
 // maxSliceModelBytes bounds the model sums that a worker holds for one slice. The groups that it meets beyond that limit
@@ -133,9 +134,10 @@ func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexe
 
 // selectSamples returns the set of those updateIndexes whose signatures go to the reviewer.
 func (e *sealedEpoch) selectSamples(updateIndexes []int) map[int]bool {
-	isNeeded, isSampled := review.SelectSamples(e.state.Pool, e.updates), map[int]bool{}
+	elapsedSeconds := catalog.ConvertToSeconds(e.view.Control.Sealed.ElapsedMilliseconds)
+	isNeeded, isSampled := review.SelectSamples(e.updates, elapsedSeconds), map[int]bool{}
 	for _, updateIndex := range updateIndexes {
-		// The reviewer would drop further samples, and they could take the reply beyond the transport's limit.
+		// Further samples could take the reply beyond the transport's limit.
 		if isNeeded[updateIndex] && len(isSampled) < e.getSampleLimit() && !slices.Contains(e.erasedClients, e.updates[updateIndex].Client) {
 			isSampled[updateIndex] = true
 		}

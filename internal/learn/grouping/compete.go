@@ -7,6 +7,8 @@ import (
 const (
 	// maxBoundaryCrossings bounds the walk from the nearest group, since boundaries can form a cycle.
 	maxBoundaryCrossings = 3
+	// maxEvaluatedBoundaries bounds the work of one crossing. Every group has a boundary against the largest one.
+	maxEvaluatedBoundaries = 32
 )
 
 // maxBoundaryExcess bounds how much farther than the nearest group a boundary may send a signature,
@@ -68,7 +70,7 @@ func (p *Pool) crossBoundaries(ranking ranking, current int, squaredDistance flo
 	scoreLimit := ranking.scores[current] + maxBoundaryExcess*squaredDistance
 	for range maxBoundaryCrossings {
 		best, bestLogOdds := current, 0.0
-		for _, sides := range p.boundaries[current] {
+		for _, sides := range ranking.listNearestBoundaries(current) {
 			if !ranking.isWithin(sides.owner, scoreLimit) || !ranking.isWithin(sides.neighbor, scoreLimit) {
 				continue
 			}

@@ -15,6 +15,11 @@ func (s *SeedState) getNoiseCorrection(squaredNorm float64) float64 {
 	return min(s.CentroidNoise, OutlierSquaredRatio*squaredNorm)
 }
 
+// CorrectDistance returns the centroid's squaredDistance from a point with squaredNorm, without its estimation noise.
+func (s *Seed) CorrectDistance(squaredDistance float32, squaredNorm float64) float64 {
+	return clampStatistic(squaredDistance, 0) - s.state.getNoiseCorrection(squaredNorm)
+}
+
 // repairNoise replaces an invalid CentroidNoise, with which the seed would win the clients of all others.
 func (s *SeedState) repairNoise() {
 	if radius := s.SquaredRadius; radius != nil && s.CentroidNoise > maxNoiseRatio*radius.Value {

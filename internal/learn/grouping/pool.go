@@ -95,7 +95,7 @@ func (p *Pool) FindNearestGroup(point []float32, isEligible func(*Seed) bool) *S
 		if seed.Spare || !isEligible(seed) {
 			continue
 		}
-		score := clampStatistic(tensor.SquaredDistance(point, seed.GetCentroid()), 0) - seed.state.getNoiseCorrection(squaredNorm)
+		score := seed.CorrectDistance(tensor.SquaredDistance(point, seed.GetCentroid()), squaredNorm)
 		if score < nearestScore {
 			nearest, nearestScore = seed, score
 		}

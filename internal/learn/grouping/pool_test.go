@@ -141,3 +141,22 @@ func BenchmarkCompete200Groups(b *testing.B) {
 		pool.Compete(signature)
 	}
 }
+
+func TestBoundaryOfNearestNeighborDecidesAmongMany(t *testing.T) {
+	centroids := [][]float32{{0}}
+	for index := range 3 * maxEvaluatedBoundaries {
+		centroids = append(centroids, []float32{float32(200 - index)})
+	}
+	pool := newTestPool(append(centroids, []float32{4})...)
+	for _, seed := range pool.ListGroups()[1:] {
+		// Each boundary is nearer to group 1 than the midpoint is.
+		fit := &Fit{Boundary: &Boundary{Neighbor: 1, Offset: 0.45 * float64(seed.GetCentroid()[0])}, Discriminant: []float32{1}}
+		var err error
+		if pool, _, err = pool.ApplyIntent(Intent{Type: IntentRefit, Group: seed.ID, Fits: []*Fit{fit}}, 0, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if actual, expected := pool.Compete([]float32{1.9}).Group, uint64(len(centroids)+1); actual != expected {
+		t.Errorf("group %d serves the signature; expected %d", actual, expected)
+	}
+}

@@ -1,6 +1,10 @@
 package grouping
 
-import "github.com/acfl/acfl/internal/learn/tensor"
+import (
+	"slices"
+
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
 
 // ranking scores the seeds of a pool against one signature. A score is the squared distance, minus
 // the centroid's estimation noise, minus the signature's squared norm, which all seeds share.
@@ -57,6 +61,26 @@ func (r ranking) findNearest(isEligible func(index int) bool) int {
 func (r ranking) scoreExactly(index int) {
 	product := tensor.Dot(r.signature, r.pool.seeds[index].GetCentroid())
 	r.scores[index], r.isExact[index] = r.pool.computeScore(index, float64(product), r.squaredNorm), true
+}
+
+// listNearestBoundaries returns the boundaries between the seed at index and the adjacent groups with the lowest scores.
+func (r ranking) listNearestBoundaries(index int) []boundarySides {
+	boundaries := r.pool.boundaries[index]
+	if len(boundaries) <= maxEvaluatedBoundaries {
+		return boundaries
+	}
+	getScore := func(sides boundarySides) float64 { return r.scores[sides.owner+sides.neighbor-index] }
+	nearest := make([]boundarySides, 0, maxEvaluatedBoundaries+1)
+	for _, sides := range boundaries {
+		position := len(nearest)
+		for position > 0 && getScore(sides) < getScore(nearest[position-1]) {
+			position--
+		}
+		if position < maxEvaluatedBoundaries {
+			nearest = slices.Insert(nearest, position, sides)[:min(len(nearest)+1, maxEvaluatedBoundaries)]
+		}
+	}
+	return nearest
 }
 
 // isWithin reports whether the score at index is at most limit.

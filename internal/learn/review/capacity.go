@@ -22,7 +22,7 @@ func findMergeOption(group uint64, comparisons []comparison) *mergeOption {
 }
 
 func (r *round) canAddGroup() bool {
-	return len(r.pool.ListGroups())-len(r.isRemoved)+r.splitCount < r.config.MaxGroups
+	return len(r.liveGroups)-len(r.isRemoved)+len(r.splits) < r.config.MaxGroups
 }
 
 // reserveGroup reports whether parent may get a child with lossGain. At max_groups it merges the group with the least

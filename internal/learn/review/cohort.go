@@ -23,6 +23,8 @@ const (
 	maxIndependentAffinity = 1.3
 	// designEffectExponent is fitted: it gives about 20 in text whose clients share their topic with dozens of others.
 	designEffectExponent = 5
+	// maxDesignEffect is the largest value of that fit. In a mixture of hundreds of communities it would otherwise be 2,000.
+	maxDesignEffect = 30
 )
 
 // cohort is a set of distinct clients, prepared so that any partition of it can be cross-validated
@@ -187,5 +189,5 @@ func (c *cohort) measureDesignEffect() float64 {
 		affinities[index] = (float64(largest) - mean) / math.Sqrt(max(variance, minVariance)) / medianOfMaximum
 	}
 	excess := max(grouping.ComputeMedian(affinities)/maxIndependentAffinity, 1)
-	return math.Pow(excess, designEffectExponent)
+	return min(math.Pow(excess, designEffectExponent), maxDesignEffect)
 }

@@ -1,7 +1,6 @@
 package review
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -23,29 +22,10 @@ type comparison struct {
 	neighbor *grouping.Seed
 }
 
-// listNeighbors returns the eligible groups whose clients a group at centroid would most often get: the
-// two nearest and the largest. All but the first are well sampled, since two small samples show little.
-func (r *round) listNeighbors(centroid []float32, isEligible func(*grouping.Seed) bool) (neighbors []*grouping.Seed) {
-	isCandidate := func(other *grouping.Seed) bool {
-		isSampled := len(neighbors) == 0 || len(r.getSample(other.ID).members) >= quickTestClients
-		return isSampled && !r.isRemoved[other.ID] && !slices.Contains(neighbors, other) && isEligible(other)
-	}
-	for range grouping.MaxBoundaries {
-		neighbor := r.pool.FindNearestGroup(centroid, isCandidate)
-		if len(neighbors) == 1 && isCandidate(r.largestGroup) {
-			neighbor = r.largestGroup
-		}
-		if neighbor != nil {
-			neighbors = append(neighbors, neighbor)
-		}
-	}
-	return neighbors
-}
-
 // isTailOfAnotherGroup reports whether the child of split, whose clients are inside, fails required against a well-sampled group from which
 // it would win clients. That need not be a near group: the tail of an elongated community is nearer to other centroids than to its own.
-func (r *round) isTailOfAnotherGroup(inside []*member, split grouping.Intent, required requirement) bool {
-	return slices.ContainsFunc(r.pool.ListGroups(), func(group *grouping.Seed) bool {
+func (r *round) isTailOfAnotherGroup(inside []*member, split grouping.Intent, ranking []*grouping.Seed, required requirement) bool {
+	return slices.ContainsFunc(r.listRelatedGroups(ranking), func(group *grouping.Seed) bool {
 		members := getLatest(r.listRepresentatives(r.getSample(group.ID), inside), testSizeMultiple*quickTestClients)
 		if group.ID == split.Group || r.isRemoved[group.ID] || len(members) < quickTestClients ||
 			len(r.listWonMembers(split.ChildEstimate, group, getLatest(members, quickTestClients))) < 2 {
@@ -63,22 +43,6 @@ func (r *round) listWonMembers(child *grouping.Estimate, group *grouping.Seed, m
 		m.decodeSignature(r.buffer)
 		return float64(tensor.SquaredDistance(r.buffer, child.Centroid)-tensor.SquaredDistance(r.buffer, group.GetCentroid())) >= child.Noise
 	})
-}
-
-// listLargerNeighbors orders groups by sample size, so that a test never fails for lack of the larger
-// side's clients. Large samples are capped, and support orders those.
-func (r *round) listLargerNeighbors(group *grouping.Seed) []*grouping.Seed {
-	getSize := func(seed *grouping.Seed) int { return min(len(r.getSample(seed.ID).members), quickTestClients) }
-	return r.listNeighbors(group.GetCentroid(), func(other *grouping.Seed) bool {
-		order := cmp.Or(getSize(other)-getSize(group), cmp.Compare(other.GetState().Support, group.GetState().Support), cmp.Compare(group.ID, other.ID))
-		return order > 0 && getSize(other) > 0 && !isPinnedApart(other, group)
-	})
-}
-
-// isPinnedApart reports whether an operator keeps pinned apart from group, as after a split or a rollback of their merge.
-// Any other group can be a duplicate of pinned, and may be merged into it.
-func isPinnedApart(pinned, group *grouping.Seed) bool {
-	return pinned.Pinned && slices.ContainsFunc(pinned.GetState().Boundaries, func(b *grouping.Boundary) bool { return b.Neighbor == group.ID })
 }
 
 // compareWithGroups tests whether members meet required against each of neighbors.

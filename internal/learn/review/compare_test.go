@@ -255,10 +255,12 @@ func TestSpareNeedsAConclusiveLossGain(t *testing.T) {
 	}
 }
 
-func TestSpareIsNotPromotedAfterAnotherSplit(t *testing.T) {
+func TestSpareIsNotPromotedAfterSplitOfItsCommunity(t *testing.T) {
 	g := newGenerator()
-	r := newSpareRound(t, g, g.drawCommunity(16, 1))
-	r.splitCount = 1
+	community := g.drawCommunity(32, 1)
+	r := newSpareRound(t, g, community[:16])
+	other := newTestRound(t, community[16:]).listMembers(community[16:])
+	r.splits = []proposedSplit{{grouping.Intent{Group: 9, ChildEstimate: estimateMembers(other)}, other}}
 	r.reviewSpares()
 	requireIntents(t, r)
 }
@@ -267,7 +269,7 @@ func TestMembersOfAReplacedSpareCompeteAgain(t *testing.T) {
 	r := newTestRound(t, newGenerator().drawCommunity(20, 1))
 	m := r.getSample(1).members[0]
 	m.spare = 99
-	if r.applyEvents(r.pool); m.spare != 0 {
+	if r.applyEvents(); m.spare != 0 {
 		t.Errorf("the member belongs to the spare %d; expected none", m.spare)
 	}
 }

@@ -33,6 +33,8 @@ type member struct {
 	arrivedAt float64
 	// group is the group whose sample holds the member, and spare the spare that won it, or 0.
 	group, spare uint64
+	// hasCompeted is set if the reviewer has assigned the member since its report.
+	hasCompeted bool
 }
 
 func quantizeSignature(signature []float32) (values []byte, scale float32) {

@@ -9,6 +9,9 @@ import (
 
 // testGroup compares group with the nearest larger groups.
 func (r *round) testGroup(group *grouping.Seed) {
+	if r.isChanged[group.ID] {
+		return
+	}
 	sample := r.refreshSample(group)
 	neighbors := r.listLargerNeighbors(group)
 	if slices.ContainsFunc(neighbors, func(neighbor *grouping.Seed) bool { return !r.isRepresentative(neighbor) }) {

@@ -127,7 +127,7 @@ func (r *round) reviewPendingSplits() {
 		}
 		expiredAt := r.lastSeenAt - memberExpiryMultiple*r.getAbsenceLimit(parent)
 		p.members = slices.DeleteFunc(p.members, func(m *member) bool { return m.seenAt < expiredAt })
-		if len(p.members) == 0 || !r.isChanged[p.parent] && r.work+r.searchExcessWork < workPerReview && r.testPendingSplit(parent, p) {
+		if len(p.members) == 0 || r.canSplit(parent) && r.work+r.searchExcessWork < r.workLimit && r.testPendingSplit(parent, p) {
 			continue
 		}
 		if memberCount += len(p.members); memberCount <= maxPendingCohorts*r.getCohortLimit() {
@@ -160,7 +160,11 @@ func (r *round) testPendingSplit(parent *grouping.Seed, p *pendingSplit) (isDeci
 	} else if p.repeatCount >= maxRepeatCount || isFinal && r.isComplete(sample) {
 		required.errorCount = confidenceErrors
 	}
-	found := r.measurePair(p.members, others, isBroadShare(len(p.members), len(others)), getSplitRequirement(r.config))
+	isBroad := isBroadShare(len(p.members), len(others))
+	found := r.measurePair(p.members, getLatest(others, quickTestClients), isBroad, getSplitRequirement(r.config))
+	if len(others) > quickTestClients && !(found.meetsRequirement() && found.isConclusive(r.config) && found.Separation >= conclusiveSeparation) {
+		found = r.measurePair(p.members, others, isBroad, getSplitRequirement(r.config))
+	}
 	p.insideCount *= float64(found.ClientCount) / float64(len(p.members))
 	if found.supportsSplit(r.config.MinGroupClients) && found.exceedsCost(required) {
 		r.proposeSplit(parent, found, p.estimateShare())

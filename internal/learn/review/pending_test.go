@@ -175,7 +175,6 @@ func TestPendingSplitOutlastsAnotherSplitOfItsParent(t *testing.T) {
 	r.Observe(slices.Concat(dialect[16:], g.drawCommunity(60, 2)), 0)
 	r.evictionRate = 0
 	r.searchGroup(r.pool.GetSeed(1))
-	r.reviewPendingSplits()
 	requireIntents(t, r, api.EventSplit)
 	r = r.applyIntents(t)
 	r.reviewPendingSplits()

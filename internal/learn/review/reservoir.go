@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// MaxSampleBytes bounds the stored signatures, at one byte for each element.
-	MaxSampleBytes = 160 << 20
+	// The signatures take one byte for each element, and in all sampleBytesPerGroup for each group, within MinSampleBytes
+	// and maxSampleBytes. At the default signature size a group's latest members then suffice for a quick test.
+	sampleBytesPerGroup            = 544 << 10
+	MinSampleBytes, maxSampleBytes = 160 << 20, 1 << 30
 	// maxCohortElements and maxCohortClients bound the matrices of one test.
 	maxCohortElements = 8 << 20
 	maxCohortClients  = 2048
@@ -37,10 +39,14 @@ type groupSample struct {
 	// revision is the group's revision, plus 1, when the members last competed because it had changed.
 	revision     uint64
 	search, pair testRecord
+	// changedAt is the review that first saw that revision, and refreshedAt the last one in which the members competed.
+	changedAt, refreshedAt int
 	// splitNeighborRevisions has the revision of each group against which the last proposed split has a boundary, until the group's own changes.
 	splitNeighborRevisions map[uint64]uint64
 	// screenedCount is the arrivalCount when the latest members were last searched.
 	screenedCount int
+	// searchYield is the running mean of the splits and pending splits that a search adds.
+	searchYield float64
 	// mergeOption is nil unless the last pair test kept the group and had a neighbor.
 	mergeOption *mergeOption
 	// evictionRate is the running mean of the members evicted from this sample for each of its reports.
@@ -102,10 +108,14 @@ func (r *reservoir) listRepresentatives(sample *groupSample, excluded []*member)
 	return getLatest(members, max(r.getLatestLimit(), quickTestClients))
 }
 
-// getLatestLimit returns the number of latest members that each group keeps. In all they take at most three quarters of MaxSampleBytes.
+func (r *reservoir) getByteLimit() int {
+	return min(max(len(r.groups)*sampleBytesPerGroup, MinSampleBytes), maxSampleBytes)
+}
+
+// getLatestLimit returns the number of latest members that each group keeps. In all they take at most three quarters of the byte limit.
 func (r *reservoir) getLatestLimit() int {
 	meanMemberBytes := max(r.byteCount/max(len(r.members), 1), 1)
-	return min(r.getCohortLimit()/latestDivisor, MaxSampleBytes/4*3/len(r.groups)/meanMemberBytes)
+	return min(r.getCohortLimit()/latestDivisor, r.getByteLimit()/4*3/len(r.groups)/meanMemberBytes)
 }
 
 // evictMember removes the outlier of sample with the least priority, so that the clients of a rare dialect accumulate.
@@ -185,7 +195,7 @@ func (r *reservoir) addSample(sample *Sample, arrivedAt, seenAt float64) *member
 		m = &member{client: sample.Client, values: values, scale: scale, arrivedAt: arrivedAt}
 		m.addRemainder(sample, r.buffer)
 	}
-	m.seenAt, m.exampleCount = seenAt, sample.ExampleCount
+	m.seenAt, m.exampleCount, m.hasCompeted = seenAt, sample.ExampleCount, false
 	r.getSample(sample.Group).addDistance(sample.SquaredDistance, m.exampleCount)
 	r.storeMember(m, sample.Outcome)
 	r.evictionRate *= 1 - 1.0/runningMeanMemory
@@ -200,7 +210,7 @@ func (r *reservoir) storeMember(m *member, outcome grouping.Outcome) {
 		r.byteCount += m.countBytes()
 	}
 	r.assignMember(m, outcome)
-	for r.byteCount > MaxSampleBytes {
+	for r.byteCount > r.getByteLimit() {
 		r.evictMember(r.findMostSampledGroup())
 	}
 }
@@ -247,7 +257,7 @@ func (r *reservoir) competeMember(pool *grouping.Pool, m *member) grouping.Outco
 	return pool.AssignClient(r.buffer, m.group)
 }
 
-// findMostSampledGroup returns the sample with the most outliers for its group's support. byteCount must exceed MaxSampleBytes.
+// findMostSampledGroup returns the sample with the most outliers for its group's support. byteCount must exceed the byte limit.
 func (r *reservoir) findMostSampledGroup() *groupSample {
 	var largestID uint64
 	largestRatio, latestLimit := 0.0, r.getLatestLimit()

@@ -77,7 +77,7 @@ func TestOutliersDoNotMoveTheCentroidOfASplitParent(t *testing.T) {
 	r := newTestRound(t, slices.Concat(g.drawCommunity(300, 1), g.drawSamples(maxCohortClients/latestDivisor, nil), g.drawCommunity(20, 1)))
 	r.evictionRate = 1
 	found := r.searchSample(r.getSample(1), 100)[0]
-	if centroid := r.makeSplit(r.pool.GetSeed(1), found, 0.01).Estimate.Centroid; tensor.Dot(centroid, centroid) > 0.01 {
+	if centroid := r.makeSplit(r.pool.GetSeed(1), found, 0.01, nil).Estimate.Centroid; tensor.Dot(centroid, centroid) > 0.01 {
 		t.Errorf("the parent's centroid has the squared error %v; expected at most 0.01", tensor.Dot(centroid, centroid))
 	}
 }

@@ -4,9 +4,10 @@
 package review
 
 import (
-	"maps"
+	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
@@ -34,6 +35,7 @@ type Reviewer struct {
 	// pairExcessWork and searchExcessWork are the work that earlier calls did beyond their budgets.
 	pairExcessWork, searchExcessWork float64
 	reviewCount                      int
+	reviewedAt                       float64
 	// spareTestSizes holds the number of clients with which each spare was last tested.
 	spareTestSizes map[uint64]int
 	pendingSplits  []*pendingSplit
@@ -96,55 +98,51 @@ func (r *Reviewer) Forget(client grouping.ClientKey) {
 // round is the state of one call of Review.
 type round struct {
 	*Reviewer
-	pool       *grouping.Pool
-	config     grouping.Config
-	now        float64
-	intents    []grouping.Intent
-	splitCount int
+	pool    *grouping.Pool
+	config  grouping.Config
+	now     float64
+	intents []grouping.Intent
+	// splits has the splits among intents.
+	splits []proposedSplit
 	// isRemoved marks the groups that intents remove, and isChanged all that they merge or split.
 	isRemoved, isChanged map[uint64]bool
-	work                 float64
+	work, workLimit      float64
 	largestGroup         *grouping.Seed
+	// liveGroups is in ID order, as are the rows and columns of getDistances. groupsBySupport begins with the largest.
+	liveGroups, groupsBySupport []*grouping.Seed
+	getDistances                func() matrix
+	// rankings caches the results of rankNeighbors.
+	rankings map[*grouping.Seed][]*grouping.Seed
 }
 
 func (r *round) canFold(group, successor uint64) bool {
 	return !r.pool.AwaitsFormerClients(r.pool.GetSeed(group)) && (r.CheckFold == nil || r.CheckFold(group, successor) == nil)
 }
 
-// applyEvents lets the members of the groups that were split, merged or removed, and of replaced spares, compete again.
-func (r *Reviewer) applyEvents(pool *grouping.Pool) {
-	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
-		sample, group := r.groups[id], pool.GetSeed(id)
-		if group == nil {
-			r.reassignMembers(pool, sample.members)
-			delete(r.groups, id)
-		} else if revision := group.GetState().Revision + 1; revision != sample.revision {
-			r.reassignMembers(pool, sample.members)
-			sample.revision, sample.search, sample.pair, sample.splitNeighborRevisions = revision, testRecord{}, testRecord{}, nil
-		} else {
-			sample.rescheduleOutdatedSplit(pool)
-			r.reassignMembers(pool, slices.DeleteFunc(slices.Clone(sample.members), func(m *member) bool { return m.spare == 0 || pool.GetSeed(m.spare) != nil }))
-		}
-	}
-}
-
 func (r *Reviewer) newRound(pool *grouping.Pool, now float64) *round {
-	r.applyEvents(pool)
-	for _, group := range pool.ListGroups() {
+	r.reviewCount++
+	groups := pool.ListGroups()
+	current := &round{
+		Reviewer: r, pool: pool, now: now, config: pool.GetConfig(), isRemoved: map[uint64]bool{}, isChanged: map[uint64]bool{},
+		workLimit:  workPerSecond * clampInterval(now-r.reviewedAt),
+		liveGroups: groups, groupsBySupport: slices.Clone(groups), largestGroup: pool.GetSeed(pool.GetDefaultGroup()),
+		getDistances: sync.OnceValue(func() matrix { return measureDistances(groups) }), rankings: map[*grouping.Seed][]*grouping.Seed{},
+	}
+	slices.SortStableFunc(current.groupsBySupport, func(a, b *grouping.Seed) int { return cmp.Compare(b.GetState().Support, a.GetState().Support) })
+	current.applyEvents()
+	for _, group := range groups {
 		r.getSample(group.ID).support = group.GetState().Support
 	}
-	return &round{
-		Reviewer: r, pool: pool, now: now, config: pool.GetConfig(), isRemoved: map[uint64]bool{}, isChanged: map[uint64]bool{},
-		largestGroup: pool.GetSeed(pool.GetDefaultGroup()),
-	}
+	current.work = 0
+	return current
 }
 
-// Review runs the tests that are most overdue, within a fixed amount of work, and returns the
+// Review runs the tests that are most overdue, within work in proportion to the time since the last call, and returns the
 // intents to apply in order. A group is not tested again until its sample or its revision changes,
 // or a neighbor of its proposed split does, so the intents may be applied some calls later, or lost.
 func (r *Reviewer) Review(pool *grouping.Pool, now float64) []grouping.Intent {
-	r.reviewCount++
 	current := r.newRound(pool, now)
+	r.reviewedAt = now
 	r.refutedSplits = slices.DeleteFunc(r.refutedSplits, func(refuted refutedSplit) bool { return refuted.expiresAt < now })
 	current.retireAbsentGroups()
 	r.isWarm = r.isWarm || current.hasWarmSample()

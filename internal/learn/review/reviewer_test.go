@@ -139,8 +139,8 @@ func TestFullReservoirKeepsSmallGroups(t *testing.T) {
 		}
 		r.Observe(samples, 0)
 	}
-	if size := len(r.members) * signatureSize; size > MaxSampleBytes || size < MaxSampleBytes*9/10 {
-		t.Errorf("the signatures take %d bytes; expected just under %d", size, MaxSampleBytes)
+	if size := len(r.members) * signatureSize; size > MinSampleBytes || size < MinSampleBytes*9/10 {
+		t.Errorf("the signatures take %d bytes; expected just under %d", size, MinSampleBytes)
 	}
 	if count := len(r.getSample(smallGroup).members); count != 20 {
 		t.Errorf("the small group has %d members; expected 20", count)
@@ -159,10 +159,10 @@ func TestSelectionIncludesSmallGroupsAndWorstFits(t *testing.T) {
 		updates[index].Group, updates[index].Winner = 2, 2
 		updates[20+index].SquaredDistance *= 1.2
 	}
-	isSelected := SelectSamples(newSingleGroupPool(1), updates)
+	isSelected := SelectSamples(updates, 2)
 	count := len(slices.DeleteFunc(slices.Clone(isSelected), func(selected bool) bool { return !selected }))
-	if count != MaxSamplesPerEpoch || slices.Contains(isSelected[:40], false) {
-		t.Errorf("%d updates are selected, of the first 40 %v; expected %d with all of those", count, isSelected[:40], MaxSamplesPerEpoch)
+	if count != 2*samplesPerSecond || slices.Contains(isSelected[:40], false) {
+		t.Errorf("%d updates are selected, of the first 40 %v; expected %d with all of those", count, isSelected[:40], 2*samplesPerSecond)
 	}
 }
 

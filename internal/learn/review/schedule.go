@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// workPerReview is the number of multiply-adds that a call spends, on average, on pair tests and
-	// again on searches. One test costs at most about 14e9.
-	workPerReview = 5e9
+	// workPerSecond is the number of multiply-adds that the reviewer spends, on average, on pair tests and again on searches,
+	// for each second since the last review. One test costs at most about 14e9.
+	workPerSecond = 2.5e9
+	// An interval between two epochs or reviews counts as at least minIntervalSeconds, and as at most maxIntervalSeconds.
+	minIntervalSeconds, maxIntervalSeconds = 2, 30
 	// searchGrowth is the share of a sample that must change before it is searched again. A pair test waits
 	// three times as long. The total work is then a constant multiple of the last test's.
 	searchGrowth = 0.1
@@ -25,6 +27,10 @@ const (
 	// account for before the group is tested again.
 	representativeShare = 0.75
 )
+
+func clampInterval(seconds float64) float64 {
+	return min(max(seconds, minIntervalSeconds), maxIntervalSeconds)
+}
 
 // testRecord is the state in which a test last ran. The zero value makes the test due.
 type testRecord struct {
@@ -82,7 +88,7 @@ func (r *round) isRepresentative(group *grouping.Seed) bool {
 }
 
 // runDueTests runs test on the groups whose urgency is at least 1, most urgent first. excessWork carries
-// the work beyond workPerReview over to the next calls.
+// the work beyond workLimit over to the next calls.
 func (r *round) runDueTests(excessWork *float64, measureUrgency func(*grouping.Seed) float64, test func(*grouping.Seed)) {
 	groups := slices.DeleteFunc(r.pool.ListGroups(), func(group *grouping.Seed) bool {
 		return r.pool.IsExempt(group) || !r.isRepresentative(group) || r.lacksCohortMembers(group)
@@ -93,11 +99,11 @@ func (r *round) runDueTests(excessWork *float64, measureUrgency func(*grouping.S
 	}
 	r.work += *excessWork
 	for _, index := range slices.Backward(sortIndexes(urgencies)) {
-		if urgencies[index] >= 1 && r.work < workPerReview && !r.isChanged[groups[index].ID] {
+		if urgencies[index] >= 1 && r.work < r.workLimit {
 			test(groups[index])
 		}
 	}
-	*excessWork, r.work = max(r.work-workPerReview, 0), 0
+	*excessWork, r.work = max(r.work-r.workLimit, 0), 0
 }
 
 // measureSearchUrgency is exactly 1 if only a search of the latest members, or of a small sample that has grown, is due.
@@ -113,7 +119,11 @@ func (r *round) measureFullSearchUrgency(group *grouping.Seed) float64 {
 	sample := r.getSample(group.ID)
 	urgency := r.measureUrgency(sample, sample.search, r.newTestRecord(group, nil), searchGrowth)
 	if count := len(sample.members); count > sample.search.memberCount && count <= maxSmallSampleClients {
-		return max(urgency, 1)
+		urgency = max(urgency, 1)
+	}
+	// Under load more searches are due than the work allows, and nearly all find nothing.
+	if urgency >= 1 {
+		urgency *= 1 + sample.searchYield
 	}
 	return urgency
 }
@@ -142,12 +152,4 @@ func (r *round) measureUrgency(sample *groupSample, last, current testRecord, gr
 		urgency += float64(current.reviewCount-last.reviewCount) / maxReviewInterval
 	}
 	return urgency
-}
-
-// refreshSample lets the group's members compete again, and returns its sample.
-func (r *round) refreshSample(group *grouping.Seed) *groupSample {
-	sample := r.getSample(group.ID)
-	r.work += float64(len(sample.members) * r.signatureSize * len(r.pool.ListSeeds()))
-	r.reassignMembers(r.pool, sample.members)
-	return sample
 }

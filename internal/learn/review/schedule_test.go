@@ -42,7 +42,7 @@ func TestWorkBeyondTheBudgetPostponesLaterTests(t *testing.T) {
 	for range 9 {
 		r.runDueTests(&excessWork, func(*grouping.Seed) float64 { return 1 }, func(*grouping.Seed) {
 			testCount++
-			r.work += 3 * workPerReview
+			r.work += 3 * r.workLimit
 		})
 	}
 	if testCount != 3 {

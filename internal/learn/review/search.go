@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A search starts from neighborhoodStarts sets of up to startClients similar clients.
+	// A search starts from batches of neighborhoodStarts sets of up to startClients similar clients.
 	startClients       = 12
 	neighborhoodStarts = 32
 	// A search grows a broad region from the neighborhoods of broadStarts evenly spaced clients, and from componentStarts components.
@@ -31,7 +31,7 @@ type candidate struct {
 // They are in descending order of their total gain, so that regions are split off before the most distinct parts of them.
 func (c *cohort) searchCandidates(required requirement, minClientCount int) []candidate {
 	var narrow, broad, fitted []candidate
-	addCandidate := func(p *partition, isBroad bool) {
+	addCandidate := func(p *partition, isBroad bool) evidence {
 		if p.inside.count > p.outside.count {
 			p.swapSides()
 		}
@@ -47,9 +47,20 @@ func (c *cohort) searchCandidates(required requirement, minClientCount int) []ca
 		case !isBroad: // A broad fit overstates a small side.
 			narrow = append(narrow, candidate{p, e})
 		}
+		return e
 	}
-	for _, start := range c.listNeighborhoodStarts(required.isProvisional) {
-		addCandidate(c.fitPartition(start, false, maxRelabelPasses), false)
+	conclusive := requirement{Cost: required.Cost, errorCount: conclusiveErrors, isProvisional: true}
+	// A group that mixes hundreds of communities has as many candidates, so the search continues while most starts find a conclusive one.
+	for starts := range slices.Chunk(c.listNeighborhoodStarts(required.isProvisional), neighborhoodStarts) {
+		conclusiveCount := 0
+		for _, start := range starts {
+			if addCandidate(c.fitPartition(start, false, maxRelabelPasses), false).exceedsCost(conclusive) {
+				conclusiveCount++
+			}
+		}
+		if 2*conclusiveCount < neighborhoodStarts {
+			break
+		}
 	}
 	for index := range broadStarts {
 		addCandidate(c.fitPartition(c.listNearest(index*len(c.members)/broadStarts, 2*startClients), true, maxRelabelPasses), true)
@@ -90,7 +101,7 @@ func (c *cohort) listNearest(center, count int) []int {
 }
 
 // listNeighborhoodStarts covers the cohort with sets of nearest neighbors, reselects the clients of each, and returns
-// the most distinct sets. The tightest ones would all be the extremes of a few topics.
+// the sets, most distinct first. The tightest ones would all be the extremes of a few topics.
 //
 // A rare dialect's client has few others among its nearest neighbors, so isExhaustive grows a set gradually from every client.
 // That also finds chance clusters of a few clients, and suits only candidates that later clients will test.
@@ -115,7 +126,7 @@ func (c *cohort) listNeighborhoodStarts(isExhaustive bool) (starts [][]int) {
 	}
 	clear(isCovered)
 	for _, index := range slices.Backward(sortIndexes(separations)) {
-		if len(starts) < neighborhoodStarts && 2*coverClients(isCovered, sets[index]) > len(sets[index]) {
+		if 2*coverClients(isCovered, sets[index]) > len(sets[index]) {
 			starts = append(starts, sets[index])
 		}
 	}

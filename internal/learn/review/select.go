@@ -10,13 +10,14 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
-// MaxSamplesPerEpoch bounds the signatures that travel to the reviewer.
-const MaxSamplesPerEpoch = 1024
+// samplesPerSecond bounds the signatures that travel to the reviewer.
+const samplesPerSecond = 512
 
-// SelectSamples chooses the updates whose signatures the reviewer needs, identically on every node.
+// SelectSamples chooses the updates of an epoch of elapsedSeconds whose signatures the reviewer needs, identically on every node.
 // A protected update is never chosen, and does not affect the choice.
-func SelectSamples(pool *grouping.Pool, updates []grouping.Update) []bool {
-	remaining := selectUnprotectedSamples(pool, slices.DeleteFunc(slices.Clone(updates), func(update grouping.Update) bool { return update.IsProtected }))
+func SelectSamples(updates []grouping.Update, elapsedSeconds float64) []bool {
+	unprotected := slices.DeleteFunc(slices.Clone(updates), func(update grouping.Update) bool { return update.IsProtected })
+	remaining := selectUnprotectedSamples(unprotected, int(samplesPerSecond*clampInterval(elapsedSeconds)))
 	isSelected := make([]bool, len(updates))
 	for index := range updates {
 		if !updates[index].IsProtected {
@@ -26,11 +27,11 @@ func SelectSamples(pool *grouping.Pool, updates []grouping.Update) []bool {
 	return isSelected
 }
 
-// selectUnprotectedSamples chooses up to MaxSamplesPerEpoch of updates.
+// selectUnprotectedSamples chooses up to maxCount of updates.
 // A uniform sample of a busy epoch would miss small groups and rare dialects, so it takes in turn
 // from three orders: uniform, equal for each winner (spares included), and worst fit first.
-func selectUnprotectedSamples(pool *grouping.Pool, updates []grouping.Update) []bool {
-	if len(updates) <= MaxSamplesPerEpoch {
+func selectUnprotectedSamples(updates []grouping.Update, maxCount int) []bool {
+	if len(updates) <= maxCount {
 		return slices.Repeat([]bool{true}, len(updates))
 	}
 	// The salt changes from epoch to epoch, so that no client is always excluded.
@@ -41,7 +42,7 @@ func selectUnprotectedSamples(pool *grouping.Pool, updates []grouping.Update) []
 	}
 	uniform := sortIndexes(hashes)
 	ranks := make([]float64, len(updates))
-	winCounts := make(map[uint64]float64, len(pool.ListSeeds()))
+	winCounts := map[uint64]float64{}
 	for _, index := range uniform {
 		winCounts[updates[index].Winner]++
 		ranks[index] = winCounts[updates[index].Winner]
@@ -49,7 +50,7 @@ func selectUnprotectedSamples(pool *grouping.Pool, updates []grouping.Update) []
 	orders := [][]int{uniform, sortIndexes(ranks), sortIndexes(measureFits(updates))}
 
 	isSelected := make([]bool, len(updates))
-	for position, count := 0, 0; count < MaxSamplesPerEpoch; position++ {
+	for position, count := 0, 0; count < maxCount; position++ {
 		if index := orders[position%len(orders)][position/len(orders)]; !isSelected[index] {
 			isSelected[index] = true
 			count++

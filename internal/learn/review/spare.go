@@ -34,8 +34,7 @@ func (r *round) reviewSpares() {
 		members, state := bySpare[spare.ID], spare.GetState()
 		testSizes[spare.ID] = r.spareTestSizes[spare.ID]
 		isPromoted := false
-		// An earlier split of this review may be of the same community.
-		if len(members) >= r.config.MinGroupClients && float64(len(members)) > (1+searchGrowth)*float64(testSizes[spare.ID]) && r.splitCount == 0 {
+		if len(members) >= r.config.MinGroupClients && float64(len(members)) > (1+searchGrowth)*float64(testSizes[spare.ID]) {
 			testSizes[spare.ID], isPromoted = len(members), r.promoteSpare(members)
 		}
 		hasFaded := state.CentroidMass > 0 && state.Support < minSpareSupport && r.now-state.CreatedAt > r.config.SupportHalfLifeSeconds
@@ -81,7 +80,7 @@ func (r *round) promoteSpare(members []*member) bool {
 		return false
 	}
 	parent := r.pool.FindNearestGroup(estimateMembers(found.listInside()).Centroid, func(*grouping.Seed) bool { return true })
-	if parent.Pinned || r.pool.IsAnchored(parent) || r.isChanged[parent.ID] || !r.isRepresentative(parent) {
+	if parent.Pinned || r.pool.IsAnchored(parent) || !r.canSplit(parent) || !r.isRepresentative(parent) {
 		return false
 	}
 	found = r.compareWithGroup(found.listInside(), parent, getSplitRequirement(r.config)).candidate

@@ -6,11 +6,21 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// searchGroup splits off the subset of group that gains most from a group of its own. Subsets whose gain is in
+// proposedSplit is a split of the current review.
+type proposedSplit struct {
+	intent grouping.Intent
+	inside []*member
+}
+
+// searchGroup splits off the subsets of group that are worth a group of their own. Subsets whose gain is in
 // doubt become pending splits. So do all subsets of an incomplete sample, whose outliers overstate their gain and share.
 func (r *round) searchGroup(group *grouping.Seed) {
+	if !r.canSplit(group) {
+		return
+	}
 	sample := r.getSample(group.ID)
 	sample.screenedCount = sample.arrivalCount
 	// A dialect that reports while its parent does not would take days to make a full search due.
@@ -19,17 +29,20 @@ func (r *round) searchGroup(group *grouping.Seed) {
 	}
 	r.refreshSample(group)
 	sample.search = r.newTestRecord(group, nil)
-	var rejected []*member
+	var decided []*member
+	formerCount := len(r.splits) + len(r.pendingSplits)
+	defer func() {
+		sample.searchYield = (sample.searchYield + float64(len(r.splits)+len(r.pendingSplits)-formerCount)) / 2
+	}()
 	for _, found := range r.searchSample(sample, len(sample.members)) {
 		inside := found.listInside()
 		switch {
-		case isMostlyWithin(inside, rejected) || r.isPending(found):
+		case isMostlyWithin(inside, decided) || r.isPending(found):
 		case !r.isComplete(sample) || !found.isConclusive(r.config):
 			r.addPendingSplit(group, found)
-		case r.proposeSplit(group, found, r.measureSampledShare(group, found)):
-			return
 		default:
-			rejected = append(rejected, inside...)
+			r.proposeSplit(group, found, r.measureSampledShare(group, found))
+			decided = append(decided, inside...)
 		}
 	}
 }
@@ -55,9 +68,26 @@ func (r *round) measureSampledShare(parent *grouping.Seed, found candidate) floa
 	return float64(found.ClientCount) / float64(found.ClientCount+len(excludeMembers(r.getSample(parent.ID).members, found.listInside())))
 }
 
+// canSplit reports whether the intents of this review change group by nothing but splits.
+func (r *round) canSplit(group *grouping.Seed) bool {
+	return !r.isChanged[group.ID] || slices.ContainsFunc(r.splits, func(s proposedSplit) bool { return s.intent.Group == group.ID })
+}
+
 // proposeSplit adds the split of found from parent, unless the next review would merge the child into a third group.
+// childShare is relative to parent before this review. The parent keeps the larger side of each further split.
 func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare float64) bool {
-	intent, lossGain := r.makeSplit(parent, found, childShare), found.LossGainBound
+	revision, remainingShare := parent.GetState().Revision, 1.0
+	var taken []*member
+	for _, s := range r.splits {
+		if s.intent.Group == parent.ID {
+			revision, remainingShare, taken = s.intent.Revision+1, remainingShare*(1-s.intent.ChildShare), append(taken, s.inside...)
+		}
+	}
+	if inside := found.listInside(); len(taken) > 0 && (2*childShare > remainingShare || len(excludeMembers(inside, taken)) < len(inside) ||
+		len(r.listRepresentatives(r.getSample(parent.ID), slices.Concat(taken, inside))) < r.config.MinGroupClients) {
+		return false
+	}
+	intent, lossGain := r.makeSplit(parent, found, childShare/remainingShare, taken), found.LossGainBound
 	if r.isRefuted(intent, lossGain) || r.isRefutedByResults(parent, lossGain, found.ClientCount) {
 		return false
 	}
@@ -65,22 +95,28 @@ func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare 
 		r.endAnchoring(anchored, parent, found.listInside())
 		return false
 	}
-	neighbors := r.listNeighbors(intent.ChildEstimate.Centroid, func(other *grouping.Seed) bool {
+	ranking := r.rankGroups(intent.ChildEstimate.Centroid)
+	neighbors := r.listNeighbors(ranking, func(other *grouping.Seed) bool {
 		return other == parent || len(r.getSample(other.ID).members) >= min(found.ClientCount, quickTestClients)
 	})
 	neighbors = slices.DeleteFunc(neighbors, func(other *grouping.Seed) bool { return other == parent })
 	required := getMergeRequirement(r.config)
 	required.errorCount = plausibleErrors
 	comparisons := r.compareWithGroups(found.listInside(), neighbors[:min(len(neighbors), grouping.MaxBoundaries-1)], required)
-	if findFailure(comparisons) != nil || r.isTailOfAnotherGroup(found.listInside(), intent, required) || !r.reserveGroup(parent, lossGain) {
+	if findFailure(comparisons) != nil || r.isProposedChild(found.listInside(), intent.ChildEstimate, required) ||
+		r.isTailOfAnotherGroup(found.listInside(), intent, ranking, required) {
 		return false
 	}
-	intent.Fits = append(intent.Fits, makeFits(comparisons, intent.ChildShare*parent.GetState().Support)...)
-	if r.isChanged[parent.ID] {
+	intentCount := len(r.intents)
+	if !r.reserveGroup(parent, lossGain) {
+		return false
+	}
+	if intent.Revision = revision; len(r.intents) > intentCount && r.intents[intentCount].Successor == parent.ID {
 		intent.Revision++ // reserveGroup has merged a group into parent.
 	}
+	intent.Fits = append(intent.Fits, makeFits(comparisons, childShare*parent.GetState().Support)...)
 	r.intents, r.isChanged[parent.ID] = append(r.intents, intent), true
-	r.splitCount++
+	r.splits = append(r.splits, proposedSplit{intent, found.listInside()})
 	revisions := map[uint64]uint64{}
 	for _, c := range comparisons {
 		revisions[c.neighbor.ID] = c.neighbor.GetState().Revision
@@ -92,6 +128,19 @@ func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare 
 		}
 	}
 	return true
+}
+
+// isProposedChild reports whether inside, whose centroid is child's, fails required against the nearest child of this review.
+func (r *round) isProposedChild(inside []*member, child *grouping.Estimate, required requirement) bool {
+	if len(r.splits) == 0 {
+		return false
+	}
+	nearest := r.splits[selectLargest(len(r.splits), 1, func(index int) float64 {
+		other := r.splits[index].intent.ChildEstimate
+		return other.Noise - float64(tensor.SquaredDistance(child.Centroid, other.Centroid))
+	})[0]]
+	others := getLatest(excludeMembers(nearest.inside, inside), quickTestClients)
+	return len(others) < minSideClients || !r.measurePair(getLatest(inside, quickTestClients), others, true, required).meetsRequirement()
 }
 
 // rescheduleOutdatedSplit makes a search due if a neighbor of the proposed split has changed in pool. The engine
@@ -129,9 +178,10 @@ func (r *round) endAnchoring(group, parent *grouping.Seed, newMembers []*member)
 	r.decideGroup(group, r.compareWithGroups(members, neighbors, getMergeRequirement(r.config)))
 }
 
-func (r *round) makeSplit(parent *grouping.Seed, found candidate, childShare float64) grouping.Intent {
+// makeSplit returns the split of found from parent, whose earlier children have taken members.
+func (r *round) makeSplit(parent *grouping.Seed, found candidate, childShare float64, taken []*member) grouping.Intent {
 	inside := found.listInside()
-	remaining := r.listRepresentatives(r.getSample(parent.ID), inside)
+	remaining := r.listRepresentatives(r.getSample(parent.ID), slices.Concat(inside, taken))
 	return grouping.Intent{
 		Type: api.EventSplit, Group: parent.ID, Revision: parent.GetState().Revision,
 		Evidence:      encodeEvidence(found.evidence),
@@ -156,7 +206,7 @@ func (r *Reviewer) ForceSplit(pool *grouping.Pool, id uint64) (grouping.Intent, 
 	}
 	c := newCohort(r.listRepresentatives(sample, nil))
 	if candidates := c.searchCandidates(getSplitRequirement(current.config), current.config.MinGroupClients); len(candidates) > 0 {
-		return current.makeSplit(group, candidates[0], current.measureSampledShare(group, candidates[0])), nil
+		return current.makeSplit(group, candidates[0], current.measureSampledShare(group, candidates[0]), nil), nil
 	}
 	if group.GetState().Composite {
 		// Both halves would follow the one cluster that the sample shows, and the others would have no group.
@@ -166,5 +216,5 @@ func (r *Reviewer) ForceSplit(pool *grouping.Pool, id uint64) (grouping.Intent, 
 	if !halves.isSeparated() {
 		return grouping.Intent{}, fmt.Errorf("the %d sampled clients of group %d have no direction along which to split", len(c.members), id)
 	}
-	return current.makeSplit(group, candidate{halves, halves.measureEvidence(getSplitRequirement(current.config))}, 0.5), nil
+	return current.makeSplit(group, candidate{halves, halves.measureEvidence(getSplitRequirement(current.config))}, 0.5, nil), nil
 }

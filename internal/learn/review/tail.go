@@ -20,7 +20,7 @@ func (r *round) addTailNeighbor(group *grouping.Seed, neighbors []*grouping.Seed
 	keptCount := min(len(neighbors), grouping.MaxBoundaries-1)
 	var source *grouping.Seed
 	maxTailSupport := minTailShare * group.GetState().Support
-	for _, other := range r.pool.ListGroups() {
+	for _, other := range r.listRelatedGroups(r.rankNeighbors(group)) {
 		isLarger := other.GetState().Support > group.GetState().Support && len(r.getSample(other.ID).members) >= quickTestClients
 		if !isLarger || other.Pinned || r.isRemoved[other.ID] || slices.Contains(neighbors[:keptCount], other) || !r.isRepresentative(other) {
 			continue

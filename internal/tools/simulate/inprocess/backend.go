@@ -211,7 +211,7 @@ func (b *Backend) runEpoch(ctx context.Context, advanceSeconds float64) ([]group
 		return nil, err
 	}
 	var samples []review.Sample
-	for index, isSelected := range review.SelectSamples(b.state.Pool, updates) {
+	for index, isSelected := range review.SelectSamples(updates, advanceSeconds) {
 		if isSelected {
 			samples = append(samples, review.Sample{Update: updates[index], Signature: b.pending[index].Signature})
 		}

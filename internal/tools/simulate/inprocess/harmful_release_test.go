@@ -45,8 +45,10 @@ func (f *fleet) addImpostors(honest *fleetCommunity, deviceCount, evaluatorCount
 	return impostors
 }
 
+// The pin keeps the impostors in the group of every honest device. Their duplicate signatures would otherwise split it.
 func passBadCandidates(f *fleet, honest *fleetCommunity) {
-	f.runRounds(20, 1, f.addImpostors(honest, 12, 12))
+	require.Value(f.backend.Operate(f.t.Context(), api.Operation{Type: api.EventPin, Group: f.findGroup(honest)}))
+	f.runRounds(30, 1, f.addImpostors(honest, 12, 12))
 }
 
 func sendBiasedDeltas(f *fleet, honest *fleetCommunity) {
