@@ -8,6 +8,8 @@ import (
 const (
 	// maxTrackedClientCount bounds State.TrackedClients. A client leaves them after trackingTimeoutSeconds without an update.
 	maxTrackedClientCount, trackingTimeoutSeconds = 8, 28 * 24 * 3600
+	// A client that has never returned is overdue after overdueMultiple of another's interval, and at least minOverdueSeconds.
+	overdueMultiple, minOverdueSeconds = 4, 2 * 24 * 3600
 	// signatureNormTolerance is the relative change of a signature's norm that rounding can explain.
 	signatureNormTolerance = 1e-3
 	// A client whose signature has changed repeats its data again after repetitionSeconds without a further change.
@@ -25,6 +27,11 @@ func (s *State) RecordSignatureNorm(client uint64, norm float32, now float64) {
 		return
 	}
 	tracked := s.TrackedClients[index]
+	// Only a client that returns is evidence, so one that is long overdue by the interval of another frees its slot.
+	overdueSeconds := max(overdueMultiple*(now-tracked.UpdatedAt), minOverdueSeconds)
+	s.TrackedClients = slices.DeleteFunc(s.TrackedClients, func(other *TrackedClient) bool {
+		return !other.HasChanged && other.UpdatedAt == other.UnchangedSince && now-other.UpdatedAt > overdueSeconds
+	})
 	if tracked.UpdatedAt = now; math.Abs(float64(norm-tracked.SignatureNorm)) > signatureNormTolerance*float64(norm) {
 		tracked.SignatureNorm, tracked.UnchangedSince, tracked.HasChanged = norm, now, true
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestRepeatingShareFollowsChangesOfSignatures(t *testing.T) {
@@ -44,7 +43,7 @@ func TestOneRepeatingClientDoesNotSetRepeatingShare(t *testing.T) {
 		}
 	}
 	share := state.EstimateRepeatingShare()
-	require.True(xfail.Mark(t), share <= 0.25, "the share is %v with 1 repeating client of 21, expected at most 0.25", share)
+	require.True(t, share <= 0.25, "the share is %v with 1 repeating client of 21, expected at most 0.25", share)
 }
 
 func TestErasureRemovesTrackedClient(t *testing.T) {
