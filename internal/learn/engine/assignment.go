@@ -54,7 +54,7 @@ func (r *Router) addRequest(assignment Assignment, deployment Deployment, client
 	request := group.Check.BuildRequest(deployment.Group, client, s.TaskTime)
 	request.IsForeign = deployment.isForeign
 	if assignment.Request = &request; request.Trial != 0 {
-		assignment.Models = group.listTrialPoints()
+		assignment.Models = s.listTrialPoints(group)
 	}
 	if runnerUp := s.Groups[request.RunnerUp]; runnerUp != nil {
 		assignment.Models = append(assignment.Models, runnerUp.Head.Model)
@@ -78,7 +78,7 @@ func (s *State) NeedsEvaluation(update *grouping.Update) bool {
 // ListDownloadableModels returns every model of the group id that a check-in can name, apart from the checkpoints.
 func (s *State) ListDownloadableModels(id uint64) []Vector {
 	group := s.Groups[id]
-	models := group.listTrialPoints()
+	models := s.listTrialPoints(group)
 	for _, entry := range group.ListEntries() {
 		models = append(models, entry.Model)
 	}

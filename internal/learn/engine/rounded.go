@@ -49,8 +49,11 @@ func ShareValues(vector Vector) []float32 {
 
 // newModel returns the model of version that has values, up to rounding. It may keep values.
 func (s *State) newModel(values []float32, version uint64) Vector {
-	reference := ShareValues(s.InitialModel)
-	if data := s.Layout.Geometry.RoundModel(values, reference, version); data != nil {
+	return roundModel(s.Layout.Geometry, values, ShareValues(s.InitialModel), version)
+}
+
+func roundModel(geometry *tensor.Geometry, values, reference []float32, seed uint64) Vector {
+	if data := geometry.RoundModel(values, reference, seed); data != nil {
 		return &Rounded{Data: data, Reference: reference}
 	}
 	return Values(values)

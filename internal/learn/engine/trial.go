@@ -2,45 +2,63 @@ package engine
 
 import (
 	"context"
+	"hash/crc32"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/optimizer"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// Point is the Vector at Fraction of the way from From to To. It is computed on demand, identically on every processor.
+// Point is the model at Fraction of the way from From to To. It is computed on demand, identically on every processor.
+// It is already rounded, so clients evaluate exactly the model that the trial may release.
 type Point struct {
 	From, To Vector
 	Fraction float32
+	// Geometry and Reference are the task's layout and initial model.
+	Geometry  *tensor.Geometry
+	Reference []float32
 }
 
 // ReadValues implements Vector.
 func (p Point) ReadValues(ctx context.Context) ([]float32, error) {
+	model, err := p.computeModel(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return ShareValues(model), nil
+}
+
+func (p Point) computeModel(ctx context.Context) (Vector, error) {
 	reader := vectorReader{ctx: ctx}
 	values := reader.readVector(p.From)
 	for index, target := range reader.readVector(p.To) {
 		// The conversion prevents a fused multiply-add.
 		values[index] += float32(p.Fraction * (target - values[index]))
 	}
-	return values, reader.err
+	if reader.err != nil {
+		return nil, reader.err
+	}
+	// A point is named by From, To and Fraction, so its seed must follow from them.
+	return roundModel(p.Geometry, values, p.Reference, uint64(crc32.ChecksumIEEE(tensor.AliasFloats(values)))), nil
 }
 
-// listTrialPoints returns the model at each of check.Fractions, or nil if the group has no open trial.
-func (g *Group) listTrialPoints() (points []Vector) {
-	if g.Check.Trial != nil {
+// listTrialPoints returns the model at each of check.Fractions, or nil if group has no open trial.
+func (s *State) listTrialPoints(group *Group) (points []Vector) {
+	if group.Check.Trial != nil {
 		for _, fraction := range check.Fractions {
-			points = append(points, g.getTrialPoint(fraction))
+			points = append(points, s.getTrialPoint(group, fraction))
 		}
 	}
 	return points
 }
 
-func (g *Group) getTrialPoint(fraction float64) Vector {
+func (s *State) getTrialPoint(group *Group, fraction float64) Vector {
 	if fraction == 1 {
-		return g.Vectors[frozenModel]
+		return group.Vectors[frozenModel]
 	}
-	return Point{From: g.Head.Model, To: g.Vectors[frozenModel], Fraction: float32(fraction)}
+	return Point{group.Head.Model, group.Vectors[frozenModel], float32(fraction), s.Layout.Geometry, ShareValues(s.InitialModel)}
 }
 
 // hasReports reports whether a client of any group has recently reported losses.
@@ -173,13 +191,12 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 		HasPassed: result.Verdict == check.Result_VERDICT_PASSED, HasDiverged: result.Diverged,
 	}
 	if feedback.HasPassed {
-		model := group.getTrialPoint(result.Fraction)
+		model := e.previous.getTrialPoint(group, result.Fraction)
 		if point, isComputed := model.(Point); isComputed {
-			values, err := point.ReadValues(ctx)
-			if err != nil {
+			var err error
+			if model, err = point.computeModel(ctx); err != nil {
 				return err
 			}
-			model = e.newModel(values)
 		}
 		if err := e.newPublisher(seed).passModel(ctx, group, model); err != nil {
 			return err

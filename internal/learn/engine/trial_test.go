@@ -197,7 +197,7 @@ func TestClientsThatOfferButNeverReportLearn(t *testing.T) {
 func TestTrialReleasesTheBestPointAndResetsAnOvershoot(t *testing.T) {
 	c := newCheckedTraining(t, []float32{1})
 	c.runCheckedEpochs(1, 8)
-	overshoot := require.Value(Point{From: c.InitialModel, To: Values(c.optima[1]), Fraction: 4}.ReadValues(t.Context()))
+	overshoot := require.Value(Point{c.InitialModel, Values(c.optima[1]), 4, c.Layout.Geometry, ShareValues(c.InitialModel)}.ReadValues(t.Context()))
 	c.Groups[1].Vectors[frozenModel], c.Groups[1].Vectors[CandidateModel] = Values(overshoot), Values(overshoot)
 	c.runRounds(8, 1)
 	c.runEpoch(nil, c.reports[c.Version]...)

@@ -11,6 +11,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/privacy"
 	"github.com/acfl/acfl/internal/learn/task"
+	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -23,7 +24,7 @@ func createPrivateState(encoding api.Encoding) (state *State, requested, other s
 		releasedModels: map[string]releasedModel{},
 	}
 	addServedModel := func(fraction float32) (name string) {
-		model := engine.Point{From: engine.Values{0}, To: engine.Values{1}, Fraction: fraction}
+		model := engine.Point{From: engine.Values{0}, To: engine.Values{1}, Fraction: fraction, Geometry: &tensor.Geometry{Length: 1}, Reference: []float32{0}}
 		state.releasedModels[formatNameStem(state.View, model)] = releasedModel{vector: model, isCurrent: true}
 		return state.FormatModelName(model, encoding)
 	}
