@@ -93,7 +93,7 @@ func (r *Replica) submitProposal(ctx context.Context, command *wire.Command, nee
 	if err != nil {
 		return outcome{}, err
 	}
-	r.options.Transport.BeginRequest()
+	r.options.Transport.BeginRequest(0)
 	defer r.options.Transport.EndRequest()
 	cost := int64(len(command.Data) + proposalOverheadBytes)
 	if err := s.proposals.budget.Acquire(ctx, cost); err != nil {

@@ -61,7 +61,7 @@ func (r *Replica) WaitForRead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.options.Transport.BeginRequest()
+	r.options.Transport.BeginRequest(0)
 	defer r.options.Transport.EndRequest()
 	return s.waitForSignal(ctx, s.reads.joinBatch().done)
 }

@@ -19,7 +19,10 @@ const (
 	// A burst of messages is collected for 1/burstDivisor of the interval.
 	burstDivisor = 16
 	// Requests count for overlapTimeout after two were in progress at once. A sequential caller has nothing to batch.
-	overlapTimeout = time.Second
+	overlapTimeout = 3 * time.Second
+	// An upload counts as one more request for each requestUnitBytes. Few large ones load a cluster too, and their
+	// clients spend far longer on the transfer than on a flush interval.
+	requestUnitBytes = 64 << 10
 )
 
 // requestMeter measures this node's requests that lead to messages between nodes.
@@ -31,8 +34,8 @@ type requestMeter struct {
 	lastOverlapTime time.Time
 }
 
-// BeginRequest counts a read, a proposal or an upload toward the flush interval. EndRequest must follow.
-func (t *Transport) BeginRequest() {
+// BeginRequest counts a read, a proposal or an upload of uploadBytes toward the flush interval. EndRequest must follow.
+func (t *Transport) BeginRequest(uploadBytes int) {
 	m := &t.requests
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -40,7 +43,7 @@ func (t *Transport) BeginRequest() {
 		m.lastOverlapTime = time.Now()
 	}
 	if time.Since(m.lastOverlapTime) < overlapTimeout {
-		m.rate.AddCount(1)
+		m.rate.AddCount(1 + uploadBytes/requestUnitBytes)
 	}
 }
 

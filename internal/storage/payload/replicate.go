@@ -25,7 +25,7 @@ func (s *Store) Replicate(ctx context.Context, key Key, data []byte, voters []ui
 	if len(data) > MaxPayloadBytes {
 		return fmt.Errorf("payload of %d bytes exceeds the limit of %d", len(data), MaxPayloadBytes)
 	}
-	s.transport.BeginRequest()
+	s.transport.BeginRequest(len(data))
 	defer s.transport.EndRequest()
 	id := key.computeID(data)
 	request := quorum.Request{Voters: voters, DataBytes: len(data), MaxDataShardCount: s.dataShardLimit}
