@@ -30,6 +30,9 @@ func NewAdmin(options Options, token string) (*Admin, error) {
 	if err != nil {
 		return nil, err
 	}
+	if sender.ownTransport != nil {
+		sender.ownTransport.TLSClientConfig.NextProtos = []string{api.OperatorProtocol, "http/1.1"}
+	}
 	return &Admin{sender, token}, nil
 }
 

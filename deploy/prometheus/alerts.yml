@@ -56,17 +56,25 @@ groups:
 
       - alert: AcflSlowAcknowledgments
         expr: |
-          histogram_quantile(0.99, sum by (le) (rate(acfl_http_request_duration_seconds_bucket{route="upload"}[5m]))) > 0.25
+          histogram_quantile(0.99, sum by (le) (rate(acfl_http_request_duration_seconds_bucket{route=~"(resume_)?upload"}[5m]))) > 0.25
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: The 99th percentile of upload latency is above 250 ms.
           description: Compare acfl_storage_batch_duration_seconds and CPU use across nodes.
 
+      - alert: AcflHandshakesShed
+        expr: rate(acfl_http_shed_handshakes_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.instance }} closes new connections, because its processors are saturated.
+          description: Clients retry, so nothing is lost. Add processors or nodes.
+
       - alert: AcflUploadsRefused
         expr: |
-          sum(rate(acfl_http_requests_total{route="upload",code=~"5.."}[5m]))
-          / sum(rate(acfl_http_requests_total{route="upload"}[5m])) > 0.05
+          sum(rate(acfl_http_requests_total{route=~"(resume_)?upload",code=~"5.."}[5m]))
+          / sum(rate(acfl_http_requests_total{route=~"(resume_)?upload"}[5m])) > 0.05
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -20,6 +20,7 @@ tests:
       - {series: 'acfl_http_request_duration_seconds_bucket{route="upload",le="+Inf"}', values: 0+100x450}
       - {series: 'acfl_http_requests_total{route="upload",code="200"}', values: 0+100x450}
       - {series: 'acfl_http_requests_total{route="upload",code="503"}', values: 0+1x30 40+10x420}
+      - {series: acfl_http_shed_handshakes_total, values: 0+1x30 200+200x420}
       - {series: 'acfl_storage_available_bytes{store="payload"}', values: 4000x30 3000x420}
       - {series: 'acfl_storage_reserved_bytes{store="payload"}', values: 2000x450}
       - {series: 'acfl_storage_live_bytes{store="payload"}', values: 500x450}
@@ -49,6 +50,7 @@ tests:
           - {labels: '{alertname="AcflNodeAlarm"}', value: 1}
           - {labels: '{alertname="AcflPublicationStalled"}', value: 1}
           - {labels: '{alertname="AcflSlowAcknowledgments"}', value: 1}
+          - {labels: '{alertname="AcflHandshakesShed"}', value: 1}
           - {labels: '{alertname="AcflUploadsRefused"}', value: 1}
           - {labels: '{alertname="AcflQuotaExceeded"}', value: 1}
           - {labels: '{alertname="AcflStorageFailures"}', value: 1}

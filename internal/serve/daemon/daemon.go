@@ -80,7 +80,12 @@ func convertConfig(settings config.Config) node.Options {
 
 // Run serves until ctx ends, and then drains the node. It returns an error if the node cannot start or fails.
 func Run(ctx context.Context, options Options) error {
-	return (&daemon{Options: options, listen: net.Listen, startNode: node.Start}).runNode(ctx)
+	return (&daemon{Options: options, listen: listenForClients, startNode: node.Start}).runNode(ctx)
+}
+
+// listenForClients omits TCP keep-alive, which costs four system calls for each connection. The server's timeouts end a dead one.
+func listenForClients(network, address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), network, address)
 }
 
 func (d *daemon) runNode(ctx context.Context) (err error) {

@@ -6,10 +6,11 @@ import (
 )
 
 type metrics struct {
-	requests  *prometheus.CounterVec
-	problems  *prometheus.CounterVec
-	bodyBytes *prometheus.CounterVec
-	durations *prometheus.HistogramVec
+	requests       *prometheus.CounterVec
+	problems       *prometheus.CounterVec
+	bodyBytes      *prometheus.CounterVec
+	durations      *prometheus.HistogramVec
+	shedHandshakes prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, connections *connectionTable) *metrics {
@@ -18,6 +19,9 @@ func newMetrics(registerer prometheus.Registerer, connections *connectionTable) 
 		Name: "acfl_http_open_connections", Help: "Open client and operator connections.",
 	}, func() float64 { return float64(connections.open.Len()) })
 	return &metrics{
+		shedHandshakes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "acfl_http_shed_handshakes_total", Help: "Connections that were closed because no processor was free for their TLS handshake.",
+		}),
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "acfl_http_requests_total", Help: "Replies by route and HTTP status code.",
 		}, []string{"route", "code"}),

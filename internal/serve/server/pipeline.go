@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"runtime/debug"
@@ -25,8 +24,7 @@ import (
 )
 
 const (
-	problemContentType   = "application/problem+json"
-	maxRetryAfterSeconds = 3
+	problemContentType = "application/problem+json"
 	// rateLimitDelay precedes a 429. A client that ignores Retry-After then gets one request through each
 	// connection in that time. See journal/admission.md.
 	rateLimitDelay = 500 * time.Millisecond
@@ -52,6 +50,7 @@ func (s *Server) newHandler(r route) http.Handler {
 				s.options.RecordReplyBytes(e.writtenBytes)
 			}
 			if e.status/100 == 2 {
+				s.retryDelay.recordSuccess()
 				requestBytes.Add(float64(e.readBytes))
 				replyBytes.Add(float64(e.writtenBytes))
 			}
@@ -238,7 +237,7 @@ func (s *Server) writeProblem(r route, e *exchange, err error) {
 	s.options.Logger.LogAttrs(e.ctx, slog.LevelDebug, "request refused", slog.String("route", r.name), slog.Any("error", err))
 	switch problem.Status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		e.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(maxRetryAfterSeconds)))
+		e.Header().Set("Retry-After", strconv.Itoa(s.retryDelay.drawSeconds(problem.Code == api.CodeOverloaded)))
 	case http.StatusUnauthorized:
 		e.Header().Set("WWW-Authenticate", "Bearer")
 	}

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -115,6 +116,9 @@ type Options struct {
 	Registry *prometheus.Registry
 	// RecordReplyBytes, if set, receives the size of each reply's body.
 	RecordReplyBytes func(byteCount int)
+
+	// isBusy replaces areProcessorsBusy in tests.
+	isBusy func() bool
 }
 
 // Server serves the API over HTTP/1.1 and HTTP/2.
@@ -128,6 +132,7 @@ type Server struct {
 	metrics         *metrics
 	connections     *connectionTable
 	clients         *clientLimiter
+	retryDelay      retryDelay
 	anonymous       anonymousReplies
 	anonymousMemory *anonymousBudget
 	operatorMemory  *semaphore.Weighted
@@ -137,6 +142,9 @@ type Server struct {
 
 // New returns a Server for tasks. options.Limits must be valid. If tasks is nil, the Server is unavailable until SetTasks.
 func New(tasks TaskSet, options Options) (*Server, error) {
+	if options.isBusy == nil {
+		options.isBusy = areProcessorsBusy
+	}
 	s := &Server{
 		tasks:           tasks,
 		options:         options,
@@ -187,6 +195,22 @@ func (s *Server) SetTasks(tasks TaskSet) {
 
 // Serve accepts connections from listener. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
+	if s.options.TLS == nil {
+		return s.serveListener(listener)
+	}
+	// A quarter keeps the sockets well within the limit of open files.
+	queue := newHandshakeQueue(listener, 1+s.options.Limits.MaxConnections/4, s.options.isBusy, func() {
+		s.metrics.shedHandshakes.Inc()
+		s.retryDelay.recordRefusal()
+	})
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	defer queue.Close()
+	serving.Go(func() { _ = s.serveListener(queue) }) // It fails only once the queue is closed.
+	return s.serveListener(queue.getBypass())
+}
+
+func (s *Server) serveListener(listener net.Listener) error {
 	listener = meteredListener{Listener: listener, options: &s.options, budget: s.anonymousMemory}
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
