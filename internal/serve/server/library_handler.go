@@ -1,6 +1,7 @@
 package server
 
 import (
+	"io"
 	"net/http"
 
 	"github.com/acfl/acfl/api"
@@ -35,4 +36,35 @@ func (f *refusalFilter) Write(data []byte) (int, error) {
 		return len(data), nil
 	}
 	return f.exchange.Write(data)
+}
+
+// ReadFrom writes the range of a download that http.ServeContent has selected, without the copy through a buffer.
+func (f *refusalFilter) ReadFrom(reader io.Reader) (count int64, err error) {
+	body, offset, length := findDownloadRange(reader)
+	if body == nil {
+		return io.Copy(struct{ io.Writer }{f}, reader)
+	}
+	for _, part := range body.parts {
+		skippedBytes := min(offset, int64(len(part)))
+		offset, part = offset-skippedBytes, part[skippedBytes:]
+		writtenBytes, err := f.Write(part[:min(int64(len(part)), length-count)])
+		if count += int64(writtenBytes); err != nil {
+			return count, err
+		}
+	}
+	return count, nil
+}
+
+// findDownloadRange returns a nil body unless reader is a limited section of a download.
+func findDownloadRange(reader io.Reader) (_ *download, offset, length int64) {
+	if limited, ok := reader.(*io.LimitedReader); ok {
+		if section, ok := limited.R.(*io.SectionReader); ok {
+			outer, start, _ := section.Outer()
+			position, err := section.Seek(0, io.SeekCurrent)
+			if body, ok := outer.(download); ok && err == nil {
+				return &body, start + position, limited.N
+			}
+		}
+	}
+	return nil, 0, 0
 }
