@@ -171,7 +171,7 @@ type Limits struct {
 type Receipt struct {
 	Sequence uint64 `json:"sequence"`
 	Group    uint64 `json:"group"`
-	// Epoch is the epoch that applies the update. Models of version Epoch or later follow that step.
+	// Epoch is the epoch that applies the update, unless that holds it for a later one (see Group.HeldUpdateCount).
 	Epoch uint64 `json:"epoch"`
 	// Index is the update's position among all accepted updates, from 1. It is 0 in a private task.
 	Index uint64 `json:"index"`

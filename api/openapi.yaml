@@ -749,7 +749,7 @@ components:
       properties:
         sequence: {type: integer}
         group: {type: integer}
-        epoch: {type: integer, description: The epoch that applies the update}
+        epoch: {type: integer, description: "The epoch that applies the update, unless that holds it for a later one"}
         index: {type: integer, description: "The position among all accepted updates, from 1; 0 in a private task"}
         balance: {type: number, description: "The weight in (0, 1] that offsets frequent reporting"}
         duplicate: {type: boolean}
@@ -796,6 +796,8 @@ components:
         short_id: {type: string, description: As in GroupLabel}
         name: {type: string}
         applied_update_count: {type: integer, description: Includes the updates of predecessors}
+        held_update_count: {type: integer, description: The accepted updates that the published epochs have left to a later one; absent if 0}
+        first_held_epoch: {type: integer, description: The epoch in the receipt of the oldest of those}
         created_version: {type: integer}
         released_version: {type: integer, description: The version at which the served model last changed}
         pinned: {type: boolean}

@@ -20,7 +20,11 @@ type Group struct {
 	Name    string `json:"name,omitempty"`
 	// AppliedUpdateCount includes the updates of the group's predecessors.
 	AppliedUpdateCount uint64 `json:"applied_update_count"`
-	CreatedVersion     uint64 `json:"created_version"`
+	// HeldUpdateCount counts the accepted updates that the published epochs have left to a later one, as they do with large models.
+	// FirstHeldEpoch is the Receipt.Epoch of the oldest of them, or 0.
+	HeldUpdateCount uint64 `json:"held_update_count,omitempty"`
+	FirstHeldEpoch  uint64 `json:"first_held_epoch,omitempty"`
+	CreatedVersion  uint64 `json:"created_version"`
 	// ReleasedVersion is the version at which the served model last changed.
 	ReleasedVersion uint64 `json:"released_version"`
 	Pinned          bool   `json:"pinned"`

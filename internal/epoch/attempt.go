@@ -10,12 +10,17 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 )
 
-// persistentFailureDuration is how long a part of an epoch is retried before the epoch is published without it.
-const persistentFailureDuration = 10 * time.Second
+const (
+	// persistentFailureDuration is how long a part of an epoch is retried before the epoch is published without it.
+	persistentFailureDuration = 10 * time.Second
+	// transferDuration extends the timeout of the owners, whose sums and blobs yield the links to uploads.
+	transferDuration = 6 * time.Second
+	// A busy node processes at least minWorkBytesPerSecond of payloads and of stepped models.
+	minWorkBytesPerSecond = 64 << 20
+)
 
 // attemptState is what one attempt at an epoch passes to the next.
 type attemptState struct {
@@ -53,12 +58,23 @@ func (d *driver) attemptEpoch(ctx context.Context, number uint64, attempts *atte
 	return err
 }
 
+// estimateWorkDuration returns what the sealed epoch adds to each timeout. After a flush, it can be far larger than the last one.
+func (d *driver) estimateWorkDuration(nodeCount int) time.Duration {
+	state, isStepped, byteCount := d.Catalog.GetLoaded(), map[uint64]bool{}, 0
+	for _, update := range d.Ledger.GetView().SealedUpdates {
+		isStepped[update.Group], byteCount = true, byteCount+int(update.BodyBytes)
+	}
+	if state != nil {
+		byteCount += len(isStepped) * 4 * state.Layout.ParameterCount
+	}
+	return time.Duration(float64(byteCount) / float64(max(1, nodeCount)) / minWorkBytesPerSecond * float64(time.Second))
+}
+
 // runSteps computes the epoch on some of the available nodes, and publishes it.
 func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64, attempts *attemptState) error {
-	timeout := attempts.stepTimeout
-	pacingDuration := time.Duration(d.computeLoadFactor() * float64(transport.SteadyPacingDuration))
+	timeout := attempts.stepTimeout + d.estimateWorkDuration(len(available))
 	// The three steps each have the timeout; this one bounds the leader's own work between them.
-	ctx, cancel := context.WithTimeout(ctx, 4*timeout+pacingDuration)
+	ctx, cancel := context.WithTimeout(ctx, 4*timeout+transferDuration)
 	defer cancel()
 	sealed, err := d.loadSealedEpoch(ctx, number, countDiscards(d.Ledger.GetView()))
 	if err != nil {
@@ -86,13 +102,11 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 		samples, err = d.fetchSamples(ctx, sealed, workers, timeout)
 		return err
 	})
-	advanceTime := time.Now()
-	advanced, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+pacingDuration, attempts.count == 1)
+	advanced, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+transferDuration, attempts.count == 1)
 	if err := errors.Join(err, fetching.Wait()); err != nil {
 		attempts.stepFailures.recordFailure()
 		return err
 	}
-	d.lastTransferDuration = time.Since(advanceTime)
 	edits := newEditor(sealed, advanced, view.Control, d.reviewer.forceSplit, &attempts.edits)
 	if err := d.proposePublish(ctx, edits, view); err != nil {
 		// No space or time is reserved for the edits, so they must not hold back the updates. A later review repeats the intents.

@@ -30,6 +30,7 @@ type driver struct {
 	*Runner
 	reviewer                      *backgroundReviewer
 	links                         *linkMonitor
+	scheduler                     scheduler
 	suspectWorkers, suspectOwners suspects
 	// lastCandidates are the nodes that the last attempt could use as workers.
 	lastCandidates []uint64
@@ -37,8 +38,6 @@ type driver struct {
 	countedTime time.Time
 	// lastDuration is how long the last successful attempt took.
 	lastDuration time.Duration
-	// lastTransferDuration is the part of it in which the owners moved models. Unlike the summation, it does not shrink with the interval.
-	lastTransferDuration time.Duration
 }
 
 // Run drives the epochs whenever this node leads, until ctx ends.
@@ -63,7 +62,7 @@ func (r *Runner) Run(ctx context.Context) {
 func (r *Runner) CheckProgress() (delay time.Duration, isStalled bool) {
 	view, delay, timeout := r.Ledger.GetView(), r.Capacity.GetTimeSinceProgress(), capacity.StallTimeout
 	if view.Control.Sealed == nil {
-		timeout += max(r.Interval, maxStretchedInterval)
+		timeout += r.Interval
 	}
 	return delay, view.HasTask() && delay > timeout
 }
@@ -77,6 +76,7 @@ func (r *Runner) leadEpochs(ctx context.Context) {
 	}
 	reviewer := newBackgroundReviewer(func(state *catalog.State) (int, int) { return r.Capacity.GetGroupLimits(ctx, state) })
 	d := &driver{Runner: r, reviewer: reviewer, links: newLinkMonitor(r), suspectWorkers: suspects{}, suspectOwners: suspects{}, countedTime: time.Now()}
+	d.scheduler = newScheduler()
 	defer d.reviewer.running.Wait()
 	d.reviewer.running.Go(func() { d.restoreSamples(ctx) })
 	monitoring.Go(func() { d.links.runChecks(ctx) })

@@ -62,8 +62,8 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, view *ledger.View) 
 		e.addDiscardOutcomes()
 	} else {
 		intents, _ = splitIntents(d.reviewer.collectIntents(ctx), sealed.getFoldLimit())
-		// A discard that was submitted during the steps waits for the next epoch.
-		operations = slices.DeleteFunc(slices.Clone(d.Ledger.GetView().Control.PendingOperations), isDiscard)
+		intents = dropPrematureFolds(sealed.view, intents)
+		operations = listReadyOperations(d.Ledger.GetView())
 	}
 	if len(intents)+len(operations)+len(sealed.erasedClients)+len(sealed.state.ResetSeedIDs) == 0 {
 		return nil
@@ -190,11 +190,15 @@ func (e *sealedEpoch) getFoldLimit() int {
 // splitIntents cuts intents before the first merge or retirement that would exceed foldLimit.
 func splitIntents(intents []grouping.Intent, foldLimit int) (current, later []grouping.Intent) {
 	for index, intent := range intents {
-		if intent.Type == api.EventMerge || intent.Type == api.EventRetire {
+		if isFold(intent) {
 			if foldLimit--; foldLimit < 0 {
 				return intents[:index], intents[index:]
 			}
 		}
 	}
 	return intents, nil
+}
+
+func isFold(intent grouping.Intent) bool {
+	return intent.Type == api.EventMerge || intent.Type == api.EventRetire
 }

@@ -9,12 +9,11 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
-	"github.com/acfl/acfl/internal/cluster/transport"
 )
 
 const (
 	// The links are checked while an epoch is overdue or has failed linkCheckAttempt times, and while a node is excluded.
-	maxLinkCheckDelay = initialStepTimeout + transport.SteadyPacingDuration
+	maxLinkCheckDelay = initialStepTimeout + transferDuration
 	linkCheckAttempt  = 3
 	linkCheckInterval = 10 * time.Second
 )

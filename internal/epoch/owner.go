@@ -5,12 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/engine"
@@ -52,18 +51,12 @@ func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epoc
 		return nil, err
 	}
 	chunks := sealed.splitIntoChunks(request.Seeds)
-	pacer, slots := newFetchPacer(sealed, r.NodeID, request.Seeds, r.computeLoadFactor()), make(chan struct{}, concurrentChunkCount)
 	replies := make([]*epochpb.AdvanceSeedsReply, len(chunks))
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentChunkCount)
 	for index, seeds := range chunks {
-		slots <- struct{}{}
-		var fetchTimes map[uint64]time.Time
-		if _, remainingSeeds := sealed.findSteps(seeds, request); r.Transport.IsPacing() {
-			fetchTimes = pacer.scheduleFetches(remainingSeeds, time.Now())
-		}
 		group.Go(func() (err error) {
-			defer func() { <-slots }()
-			replies[index], err = r.advanceChunk(ctx, sealed, request, seeds, fetchTimes)
+			replies[index], err = r.advanceChunk(ctx, sealed, request, seeds)
 			return err
 		})
 	}
@@ -113,10 +106,10 @@ func (e *sealedEpoch) saveSteps(steps map[uint64]seedStep) {
 	maps.Copy(e.steps, steps)
 }
 
-func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64, fetchTimes map[uint64]time.Time) (*epochpb.AdvanceSeedsReply, error) {
+func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64) (*epochpb.AdvanceSeedsReply, error) {
 	steps, remainingSeeds := sealed.findSteps(seeds, request)
 	if len(remainingSeeds) > 0 {
-		added, err := r.stepSeeds(ctx, sealed, request, remainingSeeds, fetchTimes)
+		added, err := r.stepSeeds(ctx, sealed, request, remainingSeeds)
 		if err != nil {
 			return nil, err
 		}
@@ -142,15 +135,21 @@ func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request 
 }
 
 // stepSeeds computes and saves the steps of seeds.
-func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64, fetchTimes map[uint64]time.Time) ([]seedStep, error) {
-	sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, seeds, fetchTimes)
+func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64) ([]seedStep, error) {
+	sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, seeds)
 	if err != nil {
 		return nil, err
 	}
-	if err := r.stepping.Acquire(ctx, 1); err != nil {
+	var stepBytes int64
+	for _, seed := range seeds {
+		stepBytes += int64(sealed.changedBytes[seed])
+	}
+	maxStepBytes := r.MemoryBytes / stepMemoryDivisor
+	stepBytes = min(max(stepBytes, maxStepBytes/r.coreCount), maxStepBytes)
+	if err := r.stepping.Acquire(ctx, stepBytes); err != nil {
 		return nil, err
 	}
-	defer r.stepping.Release(1)
+	defer r.stepping.Release(stepBytes)
 	steps, batch, unreplicated := map[uint64]seedStep{}, &catalog.Batch{}, &atomic.Pointer[catalog.Batch]{}
 	s := &stepper{
 		sealedEpoch: sealed, batch: batch, mode: request.Mode,
@@ -158,7 +157,7 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 			return r.Catalog.IsLearnerLost(ctx, group, readError, request.Voters)
 		},
 		gatherSum: func(seed uint64) (*seedSum, error) {
-			sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, []uint64{seed}, nil)
+			sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, []uint64{seed})
 			return sums.getSum(seed), err
 		},
 		reportDeferral: func(seed uint64, cause error) {
@@ -178,18 +177,40 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 	return slices.Collect(maps.Values(steps)), nil
 }
 
-// gatherPartialSums adds exactly one partial sum for each slice of the epoch.
-func (r *Runner) gatherPartialSums(ctx context.Context, sealed *sealedEpoch, workers map[uint64]uint64, seeds []uint64, fetchTimes map[uint64]time.Time) (seedSums, error) {
+// estimateReplyBytes returns about the size of the partial sums that the slice of ingress has for seeds, and whether it has any.
+func (e *sealedEpoch) estimateReplyBytes(ingress uint64, seeds []uint64) (byteCount int64, hasSums bool) {
+	for _, seed := range seeds {
+		if bodyBytes, isChanged := e.bodyBytes[ingress][seed]; isChanged {
+			byteCount, hasSums = byteCount+int64(min(bodyBytes, e.plan.CountDeltaSumBytes())), true
+		}
+	}
+	return byteCount, hasSums
+}
+
+// gatherPartialSums adds exactly one partial sum for each slice of the epoch that changes seeds.
+// The order of the map spreads the owners' requests over the workers.
+func (r *Runner) gatherPartialSums(ctx context.Context, sealed *sealedEpoch, workers map[uint64]uint64, seeds []uint64) (seedSums, error) {
 	sums := seedSums{}
+	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	for ingress, worker := range workers {
+		replyBytes, hasSums := sealed.estimateReplyBytes(ingress, seeds)
+		if !hasSums {
+			continue
+		}
+		replyBytes = min(replyBytes, r.MemoryBytes/fetchMemoryDivisor)
 		group.Go(func() error {
-			syncutil.Sleep(ctx, time.Until(fetchTimes[ingress]))
+			if err := r.fetching.Acquire(ctx, replyBytes); err != nil {
+				return err
+			}
+			defer r.fetching.Release(replyBytes)
 			var reply epochpb.GetPartialSumsReply
 			query := &epochpb.GetPartialSumsRequest{Epoch: sealed.number, Ingress: ingress, Seeds: seeds, DiscardCount: sealed.countDiscards()}
 			if err := transport.CallProto(ctx, r.Transport, worker, methodGetPartialSums, query, &reply); err != nil {
 				return fmt.Errorf("get partial sums from node %d: %w", worker, err)
 			}
+			mutex.Lock()
+			defer mutex.Unlock()
 			if err := r.arithmetic.Acquire(ctx, 1); err != nil {
 				return err
 			}
@@ -214,8 +235,8 @@ func (s *seedSum) addPartialSum(sealed *sealedEpoch, partial *epochpb.PartialSum
 			return fmt.Errorf("add the partial sum %q: %w", name, err)
 		}
 	}
-	for index, data := range partial.Payloads {
-		updateIndex := int(index)
+	for _, index := range slices.Sorted(maps.Keys(partial.Payloads)) {
+		updateIndex, data := int(index), partial.Payloads[index]
 		if err := sealed.visitUpdate(updateIndex, data, func(update *task.Update) { s.addDelta(sealed, updateIndex, update) }); err != nil {
 			return fmt.Errorf("add the forwarded update %d: %w", updateIndex, err)
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/acfl/acfl/internal/cluster/ledger"
 )
 
 // assignSeeds returns the seeds of each owner, in the order of seeds. Only the previous owner of a group holds its
@@ -31,17 +33,20 @@ func computeAffinity(seed, node uint64) uint64 {
 
 // assignOwners spreads the groups and the spares separately, because a spare has no model.
 func (e *sealedEpoch) assignOwners(owners []uint64) map[uint64][]uint64 {
-	var groups, spares []uint64
-	for _, seed := range e.view.Catalog.Seeds {
-		if seed.Spare {
-			spares = append(spares, seed.Id)
-		} else {
-			groups = append(groups, seed.Id)
-		}
-	}
-	assigned := assignSeeds(groups, owners)
-	for owner, seeds := range assignSeeds(spares, owners) {
+	assigned := assignSeeds(listGroups(e.view), owners)
+	for owner, seeds := range assignSeeds(listSeeds(e.view, true), owners) {
 		assigned[owner] = append(assigned[owner], seeds...)
 	}
 	return assigned
+}
+
+func listGroups(view *ledger.View) []uint64 { return listSeeds(view, false) }
+
+func listSeeds(view *ledger.View, isSpare bool) (ids []uint64) {
+	for _, seed := range view.Catalog.Seeds {
+		if seed.Spare == isSpare {
+			ids = append(ids, seed.Id)
+		}
+	}
+	return ids
 }

@@ -12,6 +12,7 @@ package epoch
 
 import (
 	"log/slog"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -31,10 +32,10 @@ import (
 // Each node plans an epoch itself. So the version in the names of the steps must rise, with the ledger's format version, in every
 // release that changes the plan: a node of another release then refuses the work, and no epoch mixes two plans.
 var (
-	methodSumSlice          = transport.Method{Name: "epoch.v4.SumSlice", Background: true}
-	methodGetPartialSums    = transport.Method{Name: "epoch.v4.GetPartialSums", Background: true, HasLargeReply: true}
-	methodGetSamples        = transport.Method{Name: "epoch.v4.GetSamples", Background: true, HasLargeReply: true}
-	methodAdvanceSeeds      = transport.Method{Name: "epoch.v4.AdvanceSeeds", Background: true, HasLargeReply: true}
+	methodSumSlice          = transport.Method{Name: "epoch.v5.SumSlice", Background: true}
+	methodGetPartialSums    = transport.Method{Name: "epoch.v5.GetPartialSums", Background: true, HasLargeReply: true}
+	methodGetSamples        = transport.Method{Name: "epoch.v5.GetSamples", Background: true, HasLargeReply: true}
+	methodAdvanceSeeds      = transport.Method{Name: "epoch.v5.AdvanceSeeds", Background: true, HasLargeReply: true}
 	methodProbeLinks        = transport.Method{Name: "epoch.v1.ProbeLinks"}
 	methodEcho              = transport.Method{Name: "epoch.v1.Echo", Bulk: true}
 	methodIsRetentionOpen   = transport.Method{Name: "epoch.v1.IsRetentionOpen"}
@@ -42,10 +43,24 @@ var (
 	methodListStoredSamples = transport.Method{Name: "epoch.v1.ListStoredSamples", Background: true}
 )
 
+const (
+	// coresPerEpochCore is the number of a node's cores for each one that a kind of an epoch's work may take.
+	coresPerEpochCore = 4
+	// These divide Options.MemoryBytes. A worker can have several slices, a partial sum in transit exists
+	// in two copies, and a step takes about ten times its model.
+	sliceMemoryDivisor = 8
+	fetchMemoryDivisor = 8
+	stepMemoryDivisor  = 32
+)
+
 // Options are the dependencies of a Runner.
 type Options struct {
-	NodeID     uint64
-	Interval   time.Duration
+	NodeID   uint64
+	Interval time.Duration
+	// MemoryBytes bounds the sums and the steps of the task, apart from a few single models that are larger than their share of it.
+	MemoryBytes int64
+	// StepBytes, if not 0, replaces the model's size as the cost of a step. Tests set it, so that the updates of small models are held.
+	StepBytes  int
 	Ledger     *replicated.Ledger
 	Catalog    *catalog.Store
 	Capacity   *capacity.Monitor
@@ -70,20 +85,24 @@ type Runner struct {
 	planning *semaphore.Weighted
 	sealed   *sealedEpoch
 
-	// arithmetic keeps an owner's work on one core at a time, so that requests have the others. It also guards the owner's sums.
-	arithmetic *semaphore.Weighted
-	// stepping lets one seed be stepped at a time. A step mostly waits for blobs, so it overlaps the arithmetic.
-	stepping *semaphore.Weighted
+	// arithmetic and summing keep an owner's and a worker's work on coreCount cores each, so that requests have the others.
+	arithmetic, summing *semaphore.Weighted
+	coreCount           int64
+	// fetching and stepping count an owner's bytes: of the partial sums in transit, and of the models that it steps.
+	fetching, stepping *semaphore.Weighted
 }
 
 // NewRunner registers the peer handlers. The caller runs Run.
 func NewRunner(options Options) *Runner {
-	metrics := promauto.With(options.Registerer)
+	metrics, coreCount := promauto.With(options.Registerer), int64(max(1, runtime.GOMAXPROCS(0)/coresPerEpochCore))
 	runner := &Runner{
 		Options:        options,
 		payloadEncoder: newPayloadEncoder(),
-		arithmetic:     semaphore.NewWeighted(1),
-		stepping:       semaphore.NewWeighted(1),
+		arithmetic:     semaphore.NewWeighted(coreCount),
+		summing:        semaphore.NewWeighted(coreCount),
+		coreCount:      coreCount,
+		fetching:       semaphore.NewWeighted(options.MemoryBytes / fetchMemoryDivisor),
+		stepping:       semaphore.NewWeighted(options.MemoryBytes / stepMemoryDivisor),
 		planning:       semaphore.NewWeighted(1),
 		duration: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name:    "acfl_epoch_duration_seconds",

@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	// An epoch moves every changed model to every node, however few updates it holds. So when that is slow
-	// the interval stretches, up to maxStretchedInterval, until it takes 1/intervalPerDuration of the time.
-	intervalPerDuration  = 5
-	maxStretchedInterval = 8 * time.Second
 	// These estimate the time in which a node replicates an upload. The second is half of a request's timeout.
 	minUploadBytesPerSecond = 4 << 20
 	maxUploadDuration       = 2500 * time.Millisecond
@@ -22,7 +18,7 @@ const (
 // sealEpoch seals the open epoch when the interval has passed or a request is due. No other function proposes Seal.
 // Empty epochs are sealed too: they advance the task time and let the last payloads be collected.
 func (d *driver) sealEpoch(ctx context.Context) error {
-	intervalEnd := d.countedTime.Add(max(d.Interval, min(intervalPerDuration*d.lastTransferDuration, maxStretchedInterval)))
+	intervalEnd := d.countedTime.Add(d.Interval)
 	view := d.waitUntilSealIsDue(ctx, intervalEnd)
 	// An earlier leader's seal can have been committed meanwhile.
 	if view.Control.Sealed != nil || ctx.Err() != nil {
@@ -78,9 +74,10 @@ func (d *driver) getMinEpochDuration() time.Duration {
 func (d *driver) buildSeal(ctx context.Context, view *ledger.View, countedTime time.Time) (*ledgerpb.Seal, error) {
 	seal := &ledgerpb.Seal{Epoch: view.GetOpenEpoch(), ElapsedMilliseconds: uint64(countedTime.Sub(d.countedTime).Milliseconds())}
 	limitElapsed := func(milliseconds uint64) uint64 { return milliseconds }
+	state := d.Catalog.GetLoaded()
 	if view.IsPrivate() {
-		state, err := d.loadBaseState(ctx, view, listDiscards(view))
-		if err != nil {
+		var err error
+		if state, err = d.loadBaseState(ctx, view, listDiscards(view)); err != nil {
 			return nil, err
 		}
 		if limitElapsed = state.LimitElapsedMilliseconds; !countedTime.Equal(d.countedTime) {
@@ -96,5 +93,9 @@ func (d *driver) buildSeal(ctx context.Context, view *ledger.View, countedTime t
 		}
 	}
 	seal.ElapsedMilliseconds = limitElapsed(seal.ElapsedMilliseconds)
+	// A catalog with a lost blob cannot be loaded until a discard, which needs a sealed epoch.
+	if state != nil {
+		seal.HeldGroups = d.listHeldGroups(view, state, seal)
+	}
 	return seal, nil
 }

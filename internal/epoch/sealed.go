@@ -36,6 +36,8 @@ type sealedEpoch struct {
 	slices map[uint64][]int
 	// changedBytes holds, for each seed, the size of the vectors that the epoch changes.
 	changedBytes map[uint64]int
+	// bodyBytes holds, by ingress and then by seed, the size of the updates. It is 0 for a seed that they only move.
+	bodyBytes map[uint64]map[uint64]int
 
 	mutex sync.Mutex
 	// sums holds the slices that this node has summed, by ingress. It is guarded by mutex.
@@ -82,16 +84,8 @@ func (r *Runner) loadSealedEpoch(ctx context.Context, number, discardCount uint6
 		maxGroupCount := max(len(state.Groups), r.Capacity.LoadPlan(ctx, state).CountMaxGroups())
 		sealed.plan.MaxFormerEntryCount = min(sealed.plan.MaxFormerEntryCount, maxGroupCount)
 		sealed.discards, r.sealed = discards, sealed
-		r.Transport.BeginBackgroundPeriod(r.computeLoadFactor())
 	}
 	return sealed, err
-}
-
-// computeLoadFactor returns how many times its usual share of the clients a node carries, from 1 to 2.
-// Its link then has less room, so the epoch's transfers are slowed by that factor.
-func (r *Runner) computeLoadFactor() float64 {
-	voters, reachableCount := r.Ledger.GetView().Control.Voters, len(r.listReachableVoters())
-	return min(float64(max(len(voters), 1))/float64(max(reachableCount, 1)), 2)
 }
 
 // planEpoch also returns the epoch with an error of LoadRowScales, which is its only read of a blob.
@@ -124,8 +118,30 @@ func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (*s
 		sealed.erasedClients = append(sealed.erasedClients, grouping.ClientKey(erasure.Client))
 	}
 	sealed.plan = state.PlanEpoch(sealed.updates, decodeReports(view), catalog.ConvertToSeconds(view.GetSealedTaskTime()))
-	sealed.changedBytes = sealed.plan.EstimateChangedBytes()
+	// The rate of a private task counts only its unprotected updates.
+	if !view.IsPrivate() {
+		sealed.plan.HeldCountChanges = countHeldUpdates(view)
+		for _, seed := range view.Catalog.Seeds {
+			sealed.plan.HeldCountChanges[seed.Id] -= int(seed.HeldUpdateCount)
+		}
+	}
+	sealed.changedBytes, sealed.bodyBytes = sealed.plan.EstimateChangedBytes(), sealed.measureBodies()
 	return sealed, sealed.plan.LoadRowScales(ctx)
+}
+
+func (e *sealedEpoch) measureBodies() map[uint64]map[uint64]int {
+	bodyBytes := map[uint64]map[uint64]int{}
+	for ingress, updateIndexes := range e.slices {
+		seedBytes := map[uint64]int{}
+		for _, index := range updateIndexes {
+			update := &e.updates[index]
+			seedBytes[update.Group] += int(e.view.SealedUpdates[index].BodyBytes)
+			seedBytes[update.Winner] += 0
+			seedBytes[update.Rival] += 0
+		}
+		bodyBytes[ingress] = seedBytes
+	}
+	return bodyBytes
 }
 
 func decodeReports(view *ledger.View) []check.Report {

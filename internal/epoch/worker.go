@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,10 +19,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
-
-// maxSliceModelBytes bounds the model sums that a worker holds for one slice. The groups that it meets beyond that limit
-// are deferred, as are those whose payloads are smaller than their sum: it reads them again when their owner asks.
-const maxSliceModelBytes = 64 << 20
 
 // seedSum accumulates the updates of one seed.
 type seedSum struct {
@@ -63,14 +58,14 @@ func (s seedSums) getVectors(seed uint64) engine.Sums { return s.getSum(seed).ve
 type sliceSum struct {
 	seeds   seedSums
 	samples []*epochpb.Sample
-	// freeModelBytes is what further model sums may take.
+	// freeModelBytes is what further model sums may take. The groups beyond that are deferred, as are
+	// those whose payloads are smaller than their sum: the worker reads them again when their owner asks.
 	freeModelBytes int
-	payloadBytes   int
 	updateCounts   map[uint64]int // by group
 }
 
-func newSliceSum(sealed *sealedEpoch, updateIndexes []int) *sliceSum {
-	sum := &sliceSum{seeds: seedSums{}, freeModelBytes: maxSliceModelBytes, updateCounts: map[uint64]int{}}
+func newSliceSum(sealed *sealedEpoch, updateIndexes []int, maxModelBytes int) *sliceSum {
+	sum := &sliceSum{seeds: seedSums{}, freeModelBytes: maxModelBytes, updateCounts: map[uint64]int{}}
 	for _, updateIndex := range updateIndexes {
 		sum.updateCounts[sealed.updates[updateIndex].Group]++
 	}
@@ -105,16 +100,14 @@ func (e *sealedEpoch) getSliceSum(ingress uint64) *sliceSum {
 }
 
 func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexes []int) (*sliceSum, error) {
-	sum := newSliceSum(sealed, updateIndexes)
+	sum := newSliceSum(sealed, updateIndexes, int(r.MemoryBytes/sliceMemoryDivisor))
 	isSampled := sealed.selectSamples(updateIndexes)
 	// Consecutive updates of one group find its sum in the processor's cache. The busiest groups are first, and so get the memory for sums.
 	updateIndexes = slices.SortedStableFunc(slices.Values(updateIndexes), func(left, right int) int {
 		leftGroup, rightGroup := sealed.updates[left].Group, sealed.updates[right].Group
 		return cmp.Or(sum.updateCounts[rightGroup]-sum.updateCounts[leftGroup], cmp.Compare(leftGroup, rightGroup))
 	})
-	pacer := sumPacer{isHeavilyLoaded: r.Transport.IsHeavilyLoaded, resumeTime: time.Now()}
 	missing, corrupt, err := r.newUpdateReader(ctx, sealed)(updateIndexes, func(updateIndex int, data []byte) error {
-		pacer.pauseIfDue()
 		return sum.addUpdate(sealed, updateIndex, data, isSampled[updateIndex])
 	})
 	if err == nil && !sealed.isDiscardAllowed() {
@@ -148,7 +141,6 @@ func (e *sealedEpoch) selectSamples(updateIndexes []int) map[int]bool {
 func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, data []byte, isSampled bool) error {
 	group, modelBytes := sealed.updates[updateIndex].Group, sealed.plan.CountDeltaSumBytes()
 	return sealed.visitUpdate(updateIndex, data, func(update *task.Update) {
-		s.payloadBytes += len(data)
 		sum := s.seeds.getSum(group)
 		isFirstUpdate := !sum.holdsDeltas && len(sum.deferredUpdates) == 0
 		if isFirstUpdate && modelBytes <= min(s.freeModelBytes, s.updateCounts[group]*len(data)) {
@@ -175,10 +167,8 @@ func (s *seedSum) encodePartialSum(sealed *sealedEpoch, readUpdates updateReader
 	if len(s.deferredUpdates) > 0 {
 		missing, corrupt, err := readUpdates(s.deferredUpdates, func(updateIndex int, data []byte) error {
 			if s.deferredBytes < sealed.plan.CountDeltaSumBytes() {
-				return sealed.visitBody(updateIndex, data, func([]byte) error {
-					partial.Payloads[uint32(updateIndex)] = data
-					return nil
-				})
+				partial.Payloads[uint32(updateIndex)] = data // The owner verifies it.
+				return nil
 			}
 			return sealed.visitUpdate(updateIndex, data, func(update *task.Update) { total.addDelta(sealed, updateIndex, update) })
 		})
@@ -210,6 +200,10 @@ func (r *Runner) handleGetPartialSums(ctx context.Context, _ uint64, request *ep
 	if err != nil {
 		return nil, err
 	}
+	if err := r.summing.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.summing.Release(1)
 	return slice.encodePartialSums(sealed, request, r.newUpdateReader(ctx, sealed))
 }
 

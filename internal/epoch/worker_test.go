@@ -55,7 +55,7 @@ func sumTestSlice(t *testing.T, maxModelCount, parameterCount int) *testSlice {
 		s.sealed.updates = append(s.sealed.updates, grouping.Update{Outcome: grouping.Outcome{Group: uint64(index%3 + 1)}, Balance: grouping.BalanceOne, DeltaNorm: 1})
 	}
 	state := engine.NewState(grouping.DefaultConfig(), engine.GetLayout(parsed), engine.Values(parsed.InitialParameters), 1)
-	s.sliceSum = newSliceSum(s.sealed, indexes)
+	s.sliceSum = newSliceSum(s.sealed, indexes, 0)
 	s.sealed.plan, s.sealed.sums = state.PlanEpoch(s.sealed.updates, nil, 0), map[uint64]*sliceSum{1: s.sliceSum}
 	s.freeModelBytes = maxModelCount * s.sealed.plan.CountDeltaSumBytes()
 	for index, body := range s.bodies {

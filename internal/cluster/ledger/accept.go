@@ -11,7 +11,7 @@ import (
 
 const (
 	// StampWindow fences payload collection: a payload stamped s is accepted only into epochs up to
-	// s+StampWindow, so its storage nodes may delete it once that epoch is published.
+	// s+StampWindow, so its storage nodes may delete it once that epoch is published, unless its update is held.
 	StampWindow = 1
 	// MaxEpochUpdates bounds the memory that unpublished updates take on every node.
 	MaxEpochUpdates = 1 << 18
@@ -34,7 +34,7 @@ const (
 	Blocked
 	// Fenced means that the attempt's stamp, generation, window or validation is outdated; a new attempt can succeed.
 	Fenced
-	// EpochFull means that the open epoch holds MaxEpochUpdates.
+	// EpochFull means that MaxEpochUpdates are unsealed.
 	EpochFull
 	// WindowExhausted means that a private task accepts no further update of the client in the open window.
 	WindowExhausted
@@ -83,7 +83,7 @@ func (v *View) ComputeBalance(client *ledgerpb.Client) uint32 {
 }
 
 func (l *Ledger) acceptBatch(store kv.Store, batch *ledgerpb.AcceptBatch) ([]Verdict, error) {
-	firstIndex := len(l.openUpdates)
+	added := &ledgerpb.UpdateBatch{Epoch: l.view.GetOpenEpoch(), TaskTimeMilliseconds: l.view.GetSealedTaskTime()}
 	verdicts := make([]Verdict, len(batch.Accepts))
 	for index, accept := range batch.Accepts {
 		client, err := l.findClient(store, accept)
@@ -92,14 +92,14 @@ func (l *Ledger) acceptBatch(store kv.Store, batch *ledgerpb.AcceptBatch) ([]Ver
 		}
 		decision := l.decideAccept(client, accept)
 		if decision == Accepted {
-			client = l.addUpdate(store, client, accept)
+			client, added.Updates = l.addUpdate(store, client, accept), append(added.Updates, accept.Update)
 		}
 		verdicts[index] = Verdict{Decision: decision, Client: client}
 	}
-	if added := l.openUpdates[firstIndex:]; len(added) > 0 {
-		key := append([]byte{updateBatchPrefix}, encodeUint64(l.view.Counters.Accepted)...)
-		l.openKeys = append(l.openKeys, key)
-		writeRecord(store, key, &ledgerpb.UpdateBatch{Epoch: l.view.GetOpenEpoch(), Updates: added})
+	if len(added.Updates) > 0 {
+		key := l.buildBatchKey()
+		l.addBatch(key, added)
+		writeRecord(store, key, added)
 		writeRecord(store, countersKey, l.view.Counters.Encode())
 	}
 	return verdicts, nil
@@ -121,7 +121,7 @@ func (l *Ledger) decideAccept(client *ledgerpb.Client, accept *ledgerpb.Accept) 
 	if l.view.IsWindowExhausted(client) {
 		return WindowExhausted
 	}
-	if len(l.openUpdates) >= MaxEpochUpdates {
+	if l.view.CountUnsealedUpdates() >= MaxEpochUpdates {
 		return EpochFull
 	}
 	return Accepted
@@ -131,7 +131,6 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 	update := accept.Update
 	update.Group = l.view.ResolveGroup(update.Group).Id
 	update.Balance, update.WasErased = l.view.ComputeBalance(previous), previous.ErasedEpoch != 0
-	l.openUpdates = append(l.openUpdates, update)
 	l.view.Counters.Accepted++
 	l.view.Counters.Activity.RemoveClient(previous.Index)
 	if previous.Index == 0 {

@@ -6,6 +6,7 @@
 //
 // Epochs advance in a fixed cycle. With the catalog at version v, updates are accepted into epoch v+1.
 // Seal fixes that set and opens v+2. Publish then moves the catalog to v+1, and only then can v+2 be sealed.
+// A Seal can hold the updates of some groups for a later one (hold.go).
 package ledger
 
 import (
@@ -28,9 +29,8 @@ func newRejection(format string, arguments ...any) error {
 
 // Ledger is the state of one task. It caches all stored state but the clients, events, samples and outcomes. It is not safe for concurrent use.
 type Ledger struct {
-	view        View
-	openUpdates []*ledgerpb.Update
-	// The keys of the stored update batches, which Publish deletes.
+	view View
+	// openKeys are the keys of view.UnsealedBatches, and sealedKeys those of the batches that Publish deletes.
 	openKeys, sealedKeys [][]byte
 	clientWrites         clientWrites
 }
@@ -68,13 +68,7 @@ func (l *Ledger) Load(reader kv.Reader) error {
 		return err
 	}
 	return scanRecords(reader, []byte{updateBatchPrefix}, nil, func(key []byte, batch *ledgerpb.UpdateBatch) bool {
-		if batch.Epoch == l.view.GetOpenEpoch() {
-			l.openUpdates = append(l.openUpdates, batch.Updates...)
-			l.openKeys = append(l.openKeys, slices.Clone(key))
-		} else {
-			l.view.SealedUpdates = append(l.view.SealedUpdates, batch.Updates...)
-			l.sealedKeys = append(l.sealedKeys, slices.Clone(key))
-		}
+		l.addBatch(slices.Clone(key), batch)
 		return true
 	})
 }

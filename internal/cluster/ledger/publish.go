@@ -37,6 +37,7 @@ func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish) error {
 	if len(publish.Settings) > 0 {
 		catalog.Settings, catalog.SettingsVersion = publish.Settings, publish.Epoch
 	}
+	discardedCount := l.view.Counters.Discarded
 	for _, tally := range publish.Tallies {
 		l.view.Counters.Applied += tally.AppliedCount
 		l.view.Counters.Discarded += tally.DiscardedCount
@@ -57,7 +58,11 @@ func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish) error {
 	l.view.SealedUpdates, l.sealedKeys = nil, nil
 	l.deleteSealedReports(store)
 	l.updateControl(store, func(control *ledgerpb.Control) {
-		control.Sealed = nil
+		control.Sealed, control.FirstHeldEpoch = nil, l.view.findFirstHeldEpoch()
+		// The held updates can have lost their payloads too, so they follow in as few epochs as possible.
+		if counters.Discarded > discardedCount {
+			control.FlushedEpoch = max(control.FlushedEpoch, publish.Epoch)
+		}
 		control.PendingOperations = slices.Concat(removeDecidedOperations(control.PendingOperations, publish.Outcomes), control.DeferredOperations)
 		control.DeferredOperations, control.MinValidatedVersion = nil, previous.GetMinValidatedVersion()
 		if len(publish.Settings) > 0 {
@@ -77,6 +82,7 @@ func (l *Ledger) installCatalog(store kv.Store, catalog *ledgerpb.Catalog, event
 		writeEvent(store, l.view.getNamespace(), event)
 	}
 	l.view.Catalog, l.view.lineage = catalog, l.view.addEvents(events)
+	l.view.assignHeldCounts()
 	writeRecord(store, catalogKey, catalog)
 	writeRecord(store, countersKey, l.view.Counters.Encode())
 }

@@ -19,6 +19,7 @@ import (
 //	"g" | version (8)                      Catalog, a former one
 //	"N"                                    Counters
 //	"u" | index of the last update (8)     UpdateBatch
+//	"u" | index at a seal (8) | group (8)  UpdateBatch that a seal has divided by group
 //	"r" | epoch (8) | client key (16)      Report
 //	"o" | operation ID (16)                Outcome
 //	"p" | index (8)                        Part

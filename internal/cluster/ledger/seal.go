@@ -13,7 +13,7 @@ import (
 // GetRequestedMilliseconds returns how long the open epoch should last at most, if anything waits for its seal.
 func (v *View) GetRequestedMilliseconds() (_ uint64, isRequested bool) {
 	control := v.Control
-	if len(control.PendingOperations)+len(control.PendingAdvances) > 0 || slices.ContainsFunc(control.Retentions, isAwaitingSeal) {
+	if len(control.PendingOperations)+len(control.PendingAdvances) > 0 || slices.ContainsFunc(control.Retentions, isAwaitingSeal) || v.isFlushOverdue() {
 		return 0, true
 	}
 	return control.SealRequest.GetDurationMilliseconds(), control.SealRequest != nil
@@ -27,6 +27,9 @@ func (l *Ledger) requestSeal(store kv.Store, request *ledgerpb.SealRequest) {
 	earlier := l.view.Control.SealRequest
 	if request.Epoch == l.view.GetOpenEpoch() && (earlier == nil || request.DurationMilliseconds < earlier.DurationMilliseconds) {
 		l.updateControl(store, func(control *ledgerpb.Control) { control.SealRequest = request })
+	}
+	if !request.AllowsHolding && request.Epoch > l.view.Control.FlushedEpoch {
+		l.updateControl(store, func(control *ledgerpb.Control) { control.FlushedEpoch = request.Epoch })
 	}
 }
 
@@ -49,7 +52,12 @@ func (l *Ledger) sealEpoch(store kv.Store, seal *ledgerpb.Seal) error {
 	if seal.Advance != nil {
 		writeRecord(store, buildOutcomeKey(seal.Advance.OperationId), seal.Advance)
 	}
+	l.abortConflictingBackups(store)
+	seal.HeldGroups, seal.LastEpoch = l.view.selectHeldGroups(seal), l.view.GetBackupEpoch()
 	l.updateControl(store, func(control *ledgerpb.Control) {
+		if seal.Advance != nil {
+			control.FlushedEpoch = seal.Epoch
+		}
 		if control.Sealed, control.SealRequest = seal, nil; seal.CountedUnixMilliseconds != 0 {
 			control.Task.Windows.CountedUnixMilliseconds = seal.CountedUnixMilliseconds
 		}
@@ -57,12 +65,11 @@ func (l *Ledger) sealEpoch(store kv.Store, seal *ledgerpb.Seal) error {
 			return bytes.Equal(advance.Id, seal.Advance.GetOperationId())
 		})
 		for _, retention := range control.Retentions {
-			if isAwaitingSeal(retention) {
-				retention.Epoch, seal.Backup = seal.Epoch, l.view.IsPrivate()
+			if isAwaitingSeal(retention) && seal.LastEpoch == 0 {
+				retention.Epoch, seal.Backup, control.FlushedEpoch = seal.Epoch, l.view.IsPrivate(), seal.Epoch
 			}
 		}
 	})
-	l.view.SealedUpdates, l.openUpdates = l.openUpdates, nil
-	l.sealedKeys, l.openKeys = l.openKeys, nil
+	l.sealBatches(store)
 	return l.loadSealedReports(store)
 }

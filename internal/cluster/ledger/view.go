@@ -15,8 +15,10 @@ type View struct {
 	Counters Counters
 	// FormerCatalogs are those of the recent versions and of the backups in progress, oldest first.
 	FormerCatalogs []*ledgerpb.Catalog
-	// SealedUpdates are the updates of Control.Sealed, in the order of acceptance.
+	// SealedUpdates are the updates of Control.Sealed, and those of one group are in the order of acceptance.
 	SealedUpdates []*ledgerpb.Update
+	// UnsealedBatches have the held updates and those of the open epoch, oldest epoch first.
+	UnsealedBatches []*ledgerpb.UpdateBatch
 	// SealedReports are its reports, in order of client key.
 	SealedReports []*ledgerpb.Report
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/epoch/capacity/capacitypb"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
@@ -13,7 +14,7 @@ import (
 const (
 	unknownDiskBytes = math.MinInt64
 	// A task fits while its reserve leaves 1/minPayloadDivisor of the free space.
-	minPayloadDivisor = 8
+	minPayloadDivisor = 4
 )
 
 // ReadDiskBytes asks the voters for their space, and returns Plan.DiskBytes.
@@ -61,7 +62,7 @@ func (m *Monitor) measureExclusiveBytes() int64 {
 		return 0
 	}
 	freeBytes := space.AvailableBytes + space.FileBytes + m.Blobs.GetSpace().GarbageBytes - ledgerBytes
-	if freeBytes-freeBytes/minPayloadDivisor >= reservedEpochCount*state.GetFootprint().BoundEpochBytes(len(state.Groups), math.MaxInt) {
+	if freeBytes-freeBytes/minPayloadDivisor >= reservedEpochCount*BoundEpochBytes(state.State, len(state.Groups)) {
 		return 0
 	}
 	return max(1, space.TotalBytes-ledgerBytes)
@@ -83,4 +84,11 @@ func (m *Monitor) countPlannedBytes() int64 {
 
 func (m *Monitor) countFileBytes() int64 {
 	return m.Payloads.GetSpace().FileBytes + m.Blobs.GetSpace().FileBytes
+}
+
+// CountMaxHeldUpdates returns how many updates a seal may hold. The rest of the disks' capacity is for those of two epochs.
+func (m *Monitor) CountMaxHeldUpdates() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return int(heldShare * min(m.limiter.updateCapacity, ledger.MaxEpochUpdates))
 }

@@ -14,6 +14,8 @@ const (
 	minLimitedUpdateCount = 1024
 	// capacityShare of the disks' capacity is planned for. The rest absorbs bursts and a longer epoch.
 	capacityShare = 0.8
+	// heldShare of that capacity may be taken by updates that a seal holds.
+	heldShare = 0.5
 	// The capacity varies within an epoch, with its blobs and the payloads of resent updates, and the lowest value counts.
 	// So the estimate falls at once, and rises over about this many polls.
 	capacityHistoryLength = 4
@@ -40,13 +42,15 @@ type Limit struct {
 //
 // The bucket drains at the lower of two rates:
 //
-//   - Space. It is the disks' capacity over a payload's lifetime, which is from the opening of its epoch to the publication.
+//   - Space. It is the disks' capacity beside the held updates, over the time from the opening of an epoch to its publication.
 //   - Time. The open epoch may take what the cluster publishes in targetEpochDuration, until the sealed one is published.
 //
 // Both expect the better of the last two publications, so that one that a fault has prolonged refuses nothing.
 type limiter struct {
 	// updateCapacity is the number of unpublished updates that the disks have room for.
 	updateCapacity float64
+	// heldCount of them are taken by updates that the last seal has held.
+	heldCount int
 
 	version, openEpoch     uint64
 	sealedUpdateCount      int
@@ -160,7 +164,7 @@ func (l *limiter) estimateLifetime(now time.Time) time.Duration {
 
 func (l *limiter) computeLimit(now time.Time, acceptedCount uint64) Limit {
 	lifetime := l.estimateLifetime(now)
-	limit := Limit{UpdatesPerSecond: capacityShare * l.updateCapacity / lifetime.Seconds(), Cause: "the disks are nearly full"}
+	limit := Limit{UpdatesPerSecond: capacityShare * max(0, l.updateCapacity-float64(l.heldCount)) / lifetime.Seconds(), Cause: "the disks are nearly full"}
 	if timeRate := l.computeTimeRate(); timeRate < limit.UpdatesPerSecond {
 		limit = Limit{UpdatesPerSecond: timeRate, Cause: "publication is behind"}
 	}

@@ -95,6 +95,7 @@ func (m *Monitor) followEpochs(ctx context.Context) {
 	for view, err := m.Ledger.WaitForView(ctx, (*ledger.View).HasTask); err == nil; {
 		m.mutex.Lock()
 		m.limiter.observeEpochs(time.Now(), view.Catalog.Version, view.GetOpenEpoch(), len(view.SealedUpdates))
+		m.limiter.heldCount = view.CountHeldUpdates()
 		m.mutex.Unlock()
 		view, err = m.Ledger.WaitForView(ctx, func(next *ledger.View) bool { return next.Control != view.Control })
 	}
@@ -146,7 +147,7 @@ func (m *Monitor) handleGetReport(_ context.Context, _ uint64, _ *emptypb.Empty)
 	report := &capacitypb.Report{
 		IsCurrent:          health.State == consensus.StateServing && !health.IsLagging,
 		CanStoreBlobs:      m.Blobs.CheckWritable() == nil,
-		UpdateCapacity:     max(0, float64(countUnpublishedUpdates(m.Ledger.GetView()))+countFreeFragments(m.Payloads.GetSpace())),
+		UpdateCapacity:     max(0, float64(m.Ledger.GetView().CountUnpublishedUpdates())+countFreeFragments(m.Payloads.GetSpace())),
 		LastAttempt:        m.GetLastAttempt(),
 		DiskBytes:          m.countFileBytes() + m.Reserve.countUnclaimedBytes(m.Payloads.GetSpace().AvailableBytes),
 		ExclusiveDiskBytes: m.measureExclusiveBytes(),

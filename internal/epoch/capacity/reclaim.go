@@ -13,10 +13,11 @@ import (
 	"github.com/acfl/acfl/internal/epoch/capacity/capacitypb"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
+	"github.com/acfl/acfl/internal/storage/payload"
 )
 
 // The request is the caller's settled stamp. The reply is empty unless the node's is higher.
-var methodGetLiveSet = transport.Method{Name: "capacity.v1.GetLiveSet", Bulk: true}
+var methodGetLiveSet = transport.Method{Name: "capacity.v2.GetLiveSet", Bulk: true}
 
 // collectByPeers collects garbage by the peers' ledgers while this node's cannot follow the leader, because a link is cut, the disk
 // is full or it awaits a snapshot. It may still receive payloads and blobs then.
@@ -53,6 +54,12 @@ func (m *Monitor) fetchLiveSet(ctx context.Context, peer, settledStamp uint64) (
 		}
 		live.Digests = append(live.Digests, blob.Digest(digest))
 	}
+	for _, key := range reply.HeldPayloads {
+		if len(key.Attempt) != len(payload.Key{}.Attempt) {
+			return catalog.LiveSet{}, fmt.Errorf("node %d sent an attempt ID of %d bytes", peer, len(key.Attempt))
+		}
+		live.HeldPayloads = append(live.HeldPayloads, payload.Key{Stamp: key.Stamp, Attempt: [16]byte(key.Attempt)})
+	}
 	return live, nil
 }
 
@@ -65,6 +72,9 @@ func (m *Monitor) handleGetLiveSet(_ context.Context, _ uint64, callerStamp *wra
 	reply.Version, reply.SettledStamp = live.Version, live.SettledStamp
 	for _, digest := range live.Digests {
 		reply.Digests = append(reply.Digests, digest[:])
+	}
+	for _, key := range live.HeldPayloads {
+		reply.HeldPayloads = append(reply.HeldPayloads, &capacitypb.PayloadKey{Stamp: key.Stamp, Attempt: key.Attempt[:]})
 	}
 	return reply, nil
 }

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -76,13 +77,27 @@ type Reserve struct {
 
 // epochDemand bounds the blobs of the two epochs that can hold acknowledged updates.
 type epochDemand struct {
-	footprint                    engine.Footprint
-	groupCount, unpublishedCount int
+	footprint engine.Footprint
+	// maxStepCount is the number of groups whose updates an ordinary epoch has.
+	groupCount, maxStepCount, unpublishedCount int
 	// freedBytes are the payloads of the first epoch, whose space the second may use.
 	freedBytes int64
 }
 
-// getBlobBytes grows with the unpublished updates until every group can have one in both epochs.
+func newEpochDemand(state *engine.State, groupCount int) *epochDemand {
+	demand := &epochDemand{footprint: state.GetFootprint(), groupCount: groupCount, maxStepCount: state.CountMaxSteps()}
+	// The epoch that ends a window can hold no update.
+	if state.Privacy != nil {
+		demand.maxStepCount = demand.groupCount
+	}
+	return demand
+}
+
+func (d *epochDemand) boundEpochBytes(updateCount int) int64 {
+	return d.footprint.BoundEpochBytes(d.groupCount, min(updateCount, d.maxStepCount))
+}
+
+// getBlobBytes grows with the unpublished updates until both epochs can step as many groups as an ordinary one may.
 // So a task with more groups than its Plan allows accepts a lower rate, instead of none.
 func (r *Reserve) getBlobBytes() int64 {
 	demand := r.demand.Load()
@@ -91,8 +106,8 @@ func (r *Reserve) getBlobBytes() int64 {
 	}
 	updateCount := max(int(r.payloadCount.Load()), demand.unpublishedCount)
 	return max(
-		demand.footprint.BoundEpochBytes(demand.groupCount, updateCount),
-		2*demand.footprint.BoundEpochBytes(demand.groupCount, (updateCount+1)/2)-demand.freedBytes,
+		demand.boundEpochBytes(updateCount),
+		reservedEpochCount*demand.boundEpochBytes((updateCount+1)/2)-demand.freedBytes,
 	)
 }
 
@@ -155,12 +170,14 @@ func (r *Reserve) update(view *ledger.View, state *catalog.State, payloads segme
 	}
 	payloadBytes := payloads.LiveBytes
 	if view.Control.Sealed != nil {
-		payloadBytes = payloadBytes * int64(len(view.SealedUpdates)) / int64(max(1, countUnpublishedUpdates(view)))
+		payloadBytes = payloadBytes * int64(len(view.SealedUpdates)) / int64(max(1, view.CountUnpublishedUpdates()))
 	}
-	r.demand.Store(&epochDemand{state.GetFootprint(), len(state.Groups), int(countUnpublishedUpdates(view)), payloadBytes})
+	demand := newEpochDemand(state.State, len(state.Groups))
+	demand.unpublishedCount, demand.freedBytes = int(view.CountUnpublishedUpdates()), payloadBytes
+	r.demand.Store(demand)
 	r.payloadBytes.Store(payloads.FileBytes)
 	usableBytes := payloads.AvailableBytes - r.disk.sumLedgerBytes() + r.disk.sumTasks(func(task *Reserve) int64 { return task.payloadBytes.Load() })
-	isIdle := countUnpublishedUpdates(view) == 0 && payloads.LiveBytes == 0
+	isIdle := view.CountUnpublishedUpdates() == 0 && payloads.LiveBytes == 0
 	r.isSuspended.Store(isIdle && r.disk.sumActiveBlobBytes(r)+r.getBlobBytes() > usableBytes)
 	r.disk.poolBytes.Store(usableBytes - r.disk.sumActiveBlobBytes(nil))
 }
@@ -188,6 +205,7 @@ func (r *Reserve) countUnclaimedBytes(availableBytes int64) int64 {
 	return availableBytes - r.disk.sumLedgerBytes()
 }
 
-func countUnpublishedUpdates(view *ledger.View) uint64 {
-	return view.Counters.Accepted - view.Counters.Applied - view.Counters.Discarded
+// BoundEpochBytes returns the most bytes of blobs that one epoch writes, if the task of state has groupCount groups.
+func BoundEpochBytes(state *engine.State, groupCount int) int64 {
+	return newEpochDemand(state, groupCount).boundEpochBytes(math.MaxInt)
 }

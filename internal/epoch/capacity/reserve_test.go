@@ -2,7 +2,6 @@ package capacity
 
 import (
 	"testing"
-	"time"
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -14,21 +13,28 @@ import (
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-// The test compares the reserve with the engine's budget, because an epoch that exceeds the reserve computes hundreds of megabytes.
-func TestReserveCoversLongEpoch(t *testing.T) {
-	const parameterCount, groupCount, longEpochDuration = 1_400_000, 50, 3 * time.Minute
+// computeReserve returns the bytes that payloads leave free for the blobs of a task on 12 nodes, with many updates in each group.
+func computeReserve(groupCount int) (reservedBytes int64, _ *engine.State) {
+	const parameterCount = 6_400_000
 	config, model := grouping.DefaultConfig(), make(engine.Values, parameterCount)
 	config.InitialSeeds = groupCount
 	layout := engine.Layout{ParameterCount: parameterCount, SignatureSize: 8, Geometry: &tensor.Geometry{Length: parameterCount}}
 	layout.Geometry.AddTensor(0, []int{1000, parameterCount / 1000}, model)
 	state := &catalog.State{State: engine.NewState(config, layout, model, 1)}
+	state.NodeCount = 12
 	reserve := new(Disk).AddTask()
 	defer reserve.Release()
 	// The payloads that the first epoch frees cover the second.
-	reserve.update(&ledger.View{Control: &ledgerpb.Control{}}, state, segment.Space{LiveBytes: 1 << 30, FileBytes: 1 << 30})
-	reservedBytes := reserve.ReserveForPayloads(groupCount) - reserve.GetLedgerBytes()
-	epochBytes := state.GetFootprint().BoundEpochBytes(groupCount, groupCount)
+	reserve.update(&ledger.View{Control: &ledgerpb.Control{}}, state, segment.Space{LiveBytes: 1 << 40, FileBytes: 1 << 40})
+	return reserve.ReserveForPayloads(100*groupCount) - reserve.GetLedgerBytes(), state.State
+}
+
+// The test compares the reserve with the engine's bound, because an epoch that exceeds the reserve computes gigabytes.
+func TestReserveCoversAnEpochWhateverTheNumberOfGroups(t *testing.T) {
+	const groupCount = 240
+	reservedBytes, state := computeReserve(groupCount)
+	epochBytes := state.GetFootprint().BoundEpochBytes(groupCount, state.CountMaxSteps())
 	require.True(t, epochBytes <= reservedBytes, "an epoch can write %d bytes, and %d are reserved", epochBytes, reservedBytes)
-	releaseCount, reservedCount := state.CountMaxReleases(longEpochDuration.Seconds()), state.CountMaxReleases(targetEpochDuration.Seconds())
-	require.True(t, releaseCount <= reservedCount, "an epoch of %v can release %d models, and %d are reserved", longEpochDuration, releaseCount, reservedCount)
+	doubledBytes, _ := computeReserve(2 * groupCount)
+	require.True(t, doubledBytes < reservedBytes*101/100, "twice the groups raise the reserve from %d to %d bytes", reservedBytes, doubledBytes)
 }

@@ -27,8 +27,12 @@ func (e *Epoch) planBatches() {
 	for index, step := range e.plan.Steps {
 		e.batchIndexes[step.Group] = append(e.batchIndexes[step.Group], index)
 	}
+	// A group with neither an update nor a buffer commits nothing, so all of those share one batch.
+	emptyBatch := rule.PlanBatch(aggregator.NewState(), 1, nil)
 	for _, seed := range e.previous.Pool.ListGroups() {
-		e.planBatch(rule, seed)
+		if e.batches[seed.ID] = emptyBatch; len(e.batchIndexes[seed.ID]) > 0 || seed.GetState().Aggregator.Buffer.GetUpdateCount() > 0 {
+			e.planBatch(rule, seed)
+		}
 	}
 }
 

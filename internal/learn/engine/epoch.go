@@ -14,6 +14,9 @@ import (
 type Epoch struct {
 	// MaxFormerEntryCount is max_groups, unless a driver lowers it before the steps.
 	MaxFormerEntryCount int
+	// HeldCountChanges is what a driver that holds updates sets before the steps: by group, the updates that have arrived
+	// during the epoch minus those that the epoch has. A group's measured rate then does not depend on when it is stepped.
+	HeldCountChanges map[uint64]int
 
 	previous     *State
 	version      uint64
@@ -24,10 +27,10 @@ type Epoch struct {
 	traffic      check.Traffic
 	totalSupport float64
 	// These are keyed by group. batchIndexes holds the index in updates of each update of a batch.
-	reports          map[uint64][]check.Report
-	batchIndexes     map[uint64][]int
-	batches          map[uint64]aggregator.Batch
-	isReleasePlanned map[uint64]bool
+	reports                             map[uint64][]check.Report
+	batchIndexes                        map[uint64][]int
+	batches                             map[uint64]aggregator.Batch
+	isReleasePlanned, isDecisionPlanned map[uint64]bool
 
 	// These are computed on first use.
 	getHierarchy    func() *grouping.Hierarchy
@@ -56,6 +59,7 @@ func (s *State) PlanEpoch(updates []grouping.Update, reports []check.Report, tas
 		return epoch
 	}
 	epoch.planReleases()
+	epoch.planTrialDecisions()
 	epoch.statistics = s.planStatistics(updates)
 	return epoch
 }

@@ -18,20 +18,24 @@ type Footprint struct {
 	GroupBytes, TaskBytes int64
 
 	// learnerBytes is the size of the exact vectors that a release computes.
-	modelBytes, bufferBytes, learnerBytes, signatureBytes int64
-	maxReleaseCount, spareCount                           int
+	modelBytes, bufferBytes, learnerBytes, slotBytes, signatureBytes int64
+	maxIdleReleaseCount, maxDecisionCount, spareCount                int
+	isPrivate                                                        bool
 }
 
 // GetFootprint depends only on the layout, the settings, the privacy, the audit and the folds of s.
 func (s *State) GetFootprint() Footprint {
 	layout, exactBytes := s.Layout, 4*int64(s.Layout.ParameterCount)
 	f := Footprint{
-		modelBytes:      int64(layout.Geometry.CountModelBytes()),
-		bufferBytes:     4 * int64(s.newAggregator().CountSumValues()+s.countSlotValues()),
-		learnerBytes:    4 * int64(layout.Geometry.CountRows()),
-		signatureBytes:  4 * int64(layout.SignatureSize),
-		maxReleaseCount: s.CountMaxReleases(maxBudgetSeconds),
-		spareCount:      s.Pool.GetConfig().SpareSeeds,
+		modelBytes:          int64(layout.Geometry.CountModelBytes()),
+		bufferBytes:         4 * int64(s.newAggregator().CountSumValues()+s.countSlotValues()),
+		learnerBytes:        4 * int64(layout.Geometry.CountRows()),
+		signatureBytes:      4 * int64(layout.SignatureSize),
+		maxIdleReleaseCount: s.countMaxIdleReleases(),
+		maxDecisionCount:    s.CountMaxSteps(),
+		slotBytes:           4 * int64(s.countSlotValues()),
+		isPrivate:           s.Privacy != nil,
+		spareCount:          s.Pool.GetConfig().SpareSeeds,
 	}
 	if s.HasAudit() {
 		f.learnerBytes += exactBytes
@@ -55,9 +59,12 @@ func (s *State) GetFootprint() Footprint {
 
 // BoundEpochBytes returns the most bytes that StepSeed computes, for all seeds together, in an epoch of updateCount updates.
 func (f Footprint) BoundEpochBytes(groupCount, updateCount int) int64 {
-	releaseCount := min(groupCount, f.maxReleaseCount)
+	releaseCount := min(groupCount, f.maxIdleReleaseCount)
+	if !f.isPrivate {
+		releaseCount += min(updateCount, groupCount-releaseCount)
+	}
 	// A group that is not released can compute the best point of a trial, and its buffer if it has an update. One also computes the trunk.
-	modelCount := releasedModelCount*releaseCount + groupCount - releaseCount + 1
+	modelCount := releasedModelCount*releaseCount + min(groupCount-releaseCount, f.maxDecisionCount) + 1
 	return int64(modelCount)*f.modelBytes + int64(releaseCount)*f.learnerBytes + int64(min(updateCount, groupCount))*f.bufferBytes +
-		int64(3*groupCount+f.spareCount)*f.signatureBytes
+		int64(3*groupCount+f.spareCount)*f.signatureBytes + int64(groupCount)*f.slotBytes
 }

@@ -66,7 +66,7 @@ func (e *Epoch) planPrivateReleases() {
 	slices.SortStableFunc(groups, func(left, right *grouping.Seed) int {
 		return cmp.Compare(right.GetState().Aggregator.MeanMass, left.GetState().Aggregator.MeanMass)
 	})
-	maxCount := s.CountMaxReleases(e.taskTime - s.TaskTime)
+	maxCount := s.countMaxIdleReleases()
 	e.isReleasePlanned = map[uint64]bool{}
 	for _, seed := range groups {
 		closed := s.getClosedWindow(seed.ID)

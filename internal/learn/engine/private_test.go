@@ -73,7 +73,7 @@ func TestProtectedUpdatesReachClientsOnlyThroughARelease(t *testing.T) {
 }
 
 func TestPrivateReleasesShareTheEpochBudgetAndNeverJoinTwoWindows(t *testing.T) {
-	const parameterCount = minReleaseBytes / 4
+	const parameterCount = nodeStepBytes / 4
 	c := newPrivateTask(t, 1e6, 1, []float32{1, 0}, []float32{0, 1}, []float32{-1, 0})
 	c.addProtectedUpdates(1, 3, Values{1})
 	c.closeWindow()

@@ -24,7 +24,7 @@ func TestGroupThatCannotReleaseLeavesBudgetToOthers(t *testing.T) {
 		updates := append(newSmallUpdates(), c.newUpdates(100, large, c.GetBase(large), nil)...)
 		require.True(t, c.planEpoch(updates).IsReleasePlanned(large), "group %d is not releasable", large)
 		// A plan reads no model, so the layout alone limits the budget to one release.
-		c.Layout.ParameterCount = minReleaseBytes / 4
+		c.Layout.ParameterCount = nodeStepBytes / 4
 		isPlanned = isPlanned || c.planEpoch(updates).IsReleasePlanned(large)
 		c.Layout.ParameterCount = 4
 		c.runEpoch(newSmallUpdates())

@@ -56,7 +56,9 @@ type State struct {
 	NextSeedID   uint64
 	// ClientCount is the number of clients with an accepted update. Nodes may differ in it, so only StepSeed reads it.
 	ClientCount uint64
-	Pool        *grouping.Pool
+	// NodeCount is the number of nodes that step the groups, or 0 in a single process. Nodes may differ in it too.
+	NodeCount int
+	Pool      *grouping.Pool
 	// Groups has an entry for each seed of Pool that is not a spare.
 	Groups map[uint64]*Group
 	// lastEntryIndex is the last registry.ID.Index that an edit of this version has used.

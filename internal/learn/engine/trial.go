@@ -84,7 +84,7 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	for _, index := range indexes {
 		state.RecordUpdate(e.updates[index].IsEvaluator, e.updates[index].GetWeight())
 	}
-	state.RecordEpoch(e.traffic, len(indexes), e.taskTime-e.previous.TaskTime, e.taskTime)
+	state.RecordEpoch(e.traffic, len(indexes)+e.HeldCountChanges[seed.ID], e.taskTime-e.previous.TaskTime, e.taskTime)
 	e.recordSize(seed, state)
 	for _, report := range e.reports[seed.ID] {
 		if len(report.Metrics) == 0 {
@@ -100,7 +100,7 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	}
 	population := e.describePopulation(seed)
 	e.stepGain(seed, group, population)
-	if trial := state.Trial; trial != nil {
+	if trial := state.Trial; trial != nil && e.MayWriteModel(seed.ID) {
 		if result := state.DecideTrial(population, e.version, e.taskTime); result != nil {
 			releasedCount := seed.GetState().Aggregator.ReleasedUpdateCount
 			state.Progress = state.Progress.RecordTrial(trial.ComputeRelativeGain(result), releasedCount, e.taskTime)

@@ -146,7 +146,7 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
 	defer cancel()
 	for range 1 + ledger.StampWindow {
-		if _, err := c.Ledger.Flush(ctx, erasureEpochDuration); err != nil {
+		if _, err := c.Ledger.PublishOpenEpoch(ctx, erasureEpochDuration); err != nil {
 			return err
 		}
 	}

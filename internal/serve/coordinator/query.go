@@ -27,7 +27,8 @@ func (c *Coordinator) ListGroups(ctx context.Context) (api.GroupList, error) {
 	positions, fleets := state.Pool.ComputeMapPositions(), describeFleets(state)
 	for index := range list.Groups {
 		group := &list.Groups[index]
-		label := state.View.GetLabel(group.ID)
+		label, record := state.View.GetLabel(group.ID), state.View.FindSeed(group.ID)
+		group.HeldUpdateCount, group.FirstHeldEpoch = record.HeldUpdateCount, record.FirstHeldEpoch
 		group.GroupFleet = fleets[group.ID]
 		group.ShortID, group.Name, group.MapPosition = label.ShortID, label.Name, positions[group.ID]
 		for checkpointIndex, checkpoint := range group.Checkpoints {

@@ -162,6 +162,7 @@ func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadReques
 	}
 	// A packed body shrinks by a quarter, and the others by less. That takes more CPU time than it saves, so it is only for the link.
 	update, payload := upload.update, request.Body
+	update.BodyBytes = uint32(len(request.Body))
 	if upload.isPacked && c.Transport.IsHeavilyLoaded() {
 		payload = c.Epochs.CompressBody(payload)
 	}

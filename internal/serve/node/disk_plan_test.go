@@ -13,6 +13,7 @@ import (
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/epoch/capacity"
+	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -158,13 +159,17 @@ func TestTaskWithTooManyGroupsAcceptsUpdatesAndShrinks(t *testing.T) {
 			previousCount, status = status.GroupCount, large.getCoordinator(1).GetStatus()
 		}
 		coordinator := large.getCoordinator(1)
-		reservedBytes, availableBytes := coordinator.Capacity.Reserve.ReserveForPayloads(2*groupCount), coordinator.Payloads.GetSpace().AvailableBytes
+		// The reserve for an update in every group of both tasks. The payloads' shares are of what that leaves.
+		reservedBytes, availableBytes := coordinator.Capacity.Reserve.GetLedgerBytes(), coordinator.Payloads.GetSpace().AvailableBytes
+		for _, state := range []*catalog.State{coordinator.Catalog.GetLoaded(), c.getCoordinator(1).Catalog.GetLoaded()} {
+			reservedBytes += 2 * state.GetFootprint().BoundEpochBytes(len(state.Groups), groupCount)
+		}
 		require.True(c, reservedBytes < availableBytes, "%d groups need a reserve of %d bytes, and %d are free", status.GroupCount, reservedBytes, availableBytes)
 		require.True(c, status.GroupCount > *status.DiskGroupLimit, "%d groups remain, although they had room", status.GroupCount)
-		// The reports of the disks lag by a few epochs, each of which retires one group. Payloads get an eighth of the space.
+		// The reports of the disks lag by a few epochs, each of which retires one group. Payloads get a quarter of the space.
 		excessCount := status.GroupCount + 2*ledger.RetainedVersionCount
 		excessBytes := 2 * coordinator.Catalog.GetLoaded().GetFootprint().BoundEpochBytes(excessCount, excessCount)
-		require.True(c, excessBytes > (availableBytes-coordinator.Capacity.Reserve.GetLedgerBytes())*7/8,
+		require.True(c, excessBytes > (availableBytes-coordinator.Capacity.Reserve.GetLedgerBytes())*3/4,
 			"%d groups remain, although %d had room", status.GroupCount, excessCount)
 		require.True(c, status.AppliedUpdateCount == 1, "%d updates are applied, expected 1", status.AppliedUpdateCount)
 	})

@@ -25,7 +25,7 @@ func (t *runningTask) publishEarlierPayloads(ctx context.Context) error {
 	if err != nil || !view.HasTask() {
 		return err
 	}
-	for lastEpoch := view.GetOpenEpoch() + ledger.StampWindow; view.Catalog.Version < lastEpoch; {
+	for lastEpoch := view.GetOpenEpoch() + ledger.StampWindow; view.GetAppliedEpoch() < lastEpoch; {
 		if view, err = t.ledger.Flush(ctx, 0); err != nil {
 			return fmt.Errorf("publish epoch %d: %w", lastEpoch, err)
 		}

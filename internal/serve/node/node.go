@@ -64,6 +64,8 @@ type Options struct {
 	EpochInterval  time.Duration
 	// MemoryBytes is the memory of the process. See getMemoryShareBytes.
 	MemoryBytes int64
+	// StepBytes is that of epoch.Options.
+	StepBytes int
 	// WholeCopies selects payload.Options.WholeCopies.
 	WholeCopies bool
 	// Grouping becomes the cluster's setting if this node creates the task.

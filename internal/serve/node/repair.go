@@ -96,15 +96,8 @@ func (t *runningTask) copyUnpublishedPayloads(ctx context.Context) error {
 	return t.coordinator.Payloads.StoreCopies(ctx, keys, t.ledger.GetView().Control.Voters)
 }
 
-// waitForAcceptedUpdates returns once every update that was accepted before the call is published or discarded. It seals no epoch.
 func (t *runningTask) waitForAcceptedUpdates(ctx context.Context) error {
-	first, err := t.ledger.ReadView(ctx)
-	if err == nil {
-		_, err = t.ledger.WaitForView(ctx, func(view *ledger.View) bool {
-			return view.Counters.Applied+view.Counters.Discarded >= first.Counters.Accepted
-		})
-	}
-	return err
+	return t.ledger.WaitForAcceptedUpdates(ctx)
 }
 
 func (n *Node) checkRepaired(ctx context.Context) error {

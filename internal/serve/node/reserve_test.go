@@ -103,7 +103,7 @@ func countUnpublishedAfterRestarts(t *testing.T, restartCount int) (unpublishedC
 		time.Sleep(3 * time.Second)
 		c.contributeDenseUpdate(clientCount, parameterCount)
 
-		require.Value(c.getCoordinator(1).Ledger.RequestSeal(c.ctx, 0))
+		require.Value(c.getCoordinator(1).Ledger.RequestSeal(c.ctx, 0, false))
 		// A write before the election is a compaction.
 		isStoringEpoch := func() bool { return activeWriteCount.Load() > 0 && c.nodes[1].ledger.Replica.GetHealth().LeaderID != 0 }
 		for range restartCount {

@@ -160,7 +160,7 @@ func TestStalledEpochIsReportedAndEndsOnceBlobsCanBeStored(t *testing.T) {
 		c.areBlobsFailing[first].Store(true)
 		c.areBlobsFailing[second].Store(true)
 		coordinator := c.getCoordinator(leader)
-		epoch := require.Value(coordinator.Ledger.RequestSeal(c.ctx, 0))
+		epoch := require.Value(coordinator.Ledger.RequestSeal(c.ctx, 0, false))
 		for _, expected := range []uint64{0, epoch} {
 			time.Sleep(capacity.StallTimeout - time.Second)
 			if actual := c.getCoordinator(first).GetStatus().StalledEpoch; actual != expected {

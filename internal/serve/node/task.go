@@ -106,7 +106,8 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 		Transport: peers, Registerer: o.Registerer,
 	})
 	epochs := epoch.NewRunner(epoch.Options{
-		NodeID: o.NodeID, Interval: o.EpochInterval, Ledger: t.ledger, Catalog: t.catalog, Payloads: payloads, Samples: samples,
+		NodeID: o.NodeID, Interval: o.EpochInterval, StepBytes: o.StepBytes, MemoryBytes: o.getMemoryShareBytes(),
+		Ledger: t.ledger, Catalog: t.catalog, Payloads: payloads, Samples: samples,
 		Capacity: monitor, Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
 	})
 	t.coordinator = coordinator.New(coordinator.Options{

@@ -23,6 +23,8 @@ func GetPayloadKey(update *ledgerpb.Update) payload.Key {
 type LiveSet struct {
 	// Version is the last published epoch, which fences the payloads.
 	Version uint64
+	// HeldPayloads are live although Version fences them.
+	HeldPayloads []payload.Key
 	// A chunk is live if its stamp exceeds SettledStamp, or it is among Digests.
 	SettledStamp uint64
 	Digests      []blob.Digest
@@ -38,13 +40,30 @@ func ComputeLiveSet(view *ledger.View) LiveSet {
 			live.Digests = append(live.Digests, digests.internal...)
 		}
 	}
+	live.HeldPayloads = listHeldPayloads(view)
 	return live
+}
+
+// listHeldPayloads returns the keys of the unpublished updates whose stamp the version of view fences.
+func listHeldPayloads(view *ledger.View) (keys []payload.Key) {
+	addKeys := func(updates []*ledgerpb.Update) {
+		for _, update := range updates {
+			if update.Stamp+ledger.StampWindow <= view.Catalog.Version {
+				keys = append(keys, GetPayloadKey(update))
+			}
+		}
+	}
+	addKeys(view.SealedUpdates)
+	for _, batch := range view.UnsealedBatches {
+		addKeys(batch.Updates)
+	}
+	return keys
 }
 
 // CollectGarbage deletes the payloads and blobs that are not in live. It does no I/O, so no slow disk or peer delays it.
 func (s *Store) CollectGarbage(live LiveSet) {
 	if live.Version > ledger.StampWindow {
-		s.payloads.Collect(live.Version - ledger.StampWindow)
+		s.payloads.Collect(live.Version-ledger.StampWindow, live.HeldPayloads...)
 	}
 	// The view of a replica that has applied nothing settles no stamp.
 	if live.SettledStamp > 0 {

@@ -48,7 +48,7 @@ func (s *Store) repairPayloadsUntilPublished(ctx context.Context, epoch uint64, 
 	resumeContext, cancel := context.WithCancel(ctx)
 	var resumption sync.WaitGroup
 	resumption.Go(func() { s.payloads.ResumeRepairs(resumeContext, keys, s.ledger.GetView().Control.Voters) })
-	_, err := s.ledger.WaitForVersion(ctx, epoch)
+	_, err := s.ledger.WaitForAppliedEpoch(ctx, epoch)
 	cancel()
 	resumption.Wait()
 	if err == nil {

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -33,7 +32,7 @@ const defaultCacheBytes = 1 << 30
 
 // The suffix of a method name is the version of its messages.
 //
-//	store request: fragments   reply: the lowest stamp that is not collected, 8 bytes little-endian
+//	store request: fragments   reply: the lowest stamp above every refused fragment, 8 bytes little-endian
 //	fetch request: key         reply: the node's fragments of that payload
 var (
 	storeMethod = transport.Method{Name: "payload.store.2", Bulk: true}
@@ -80,9 +79,9 @@ type Store struct {
 	cancel          context.CancelFunc
 	goroutines      sync.WaitGroup
 
-	// mutex guards collectedBelow, the lowest stamp that is not collected.
-	mutex          sync.Mutex
-	collectedBelow uint64
+	// mutex guards fence, which is that of the Collect with the highest stamp.
+	mutex sync.Mutex
+	fence *fence
 }
 
 // Open recovers the payloads in options.Directory and registers the store's transport handlers.
@@ -98,6 +97,7 @@ func Open(options Options) (*Store, error) {
 		nodeID:         options.NodeID,
 		transport:      options.Transport,
 		records:        records,
+		fence:          &fence{},
 		cache:          newCache(cmp.Or(options.CacheBytes, defaultCacheBytes)),
 		dataShardLimit: erasure.MaxDataShards,
 		sender:         newSender(placement.NewSelector(options.Transport, options.NodeID, storeMethod), options.Transport),
@@ -137,15 +137,24 @@ func (s *Store) Delete(keys []Key) {
 	s.records.CollectFunc(lastStamp, func(key segment.Key) bool { return isDeleted[decodeKey([keyBytes]byte(key[:]))] })
 }
 
-// Collect deletes the payloads with a stamp of at most throughStamp, and refuses
-// such payloads from now on. It does no I/O; their bytes leave the disk within
-// about segment.CompactionDelay.
-func (s *Store) Collect(throughStamp uint64) {
+// Collect deletes the payloads with a stamp of at most throughStamp, and refuses such payloads from now on, except those of liveKeys.
+// It does no I/O; their bytes leave the disk within about segment.CompactionDelay.
+func (s *Store) Collect(throughStamp uint64, liveKeys ...Key) {
+	next := &fence{firstStamp: throughStamp + 1, isLive: make(map[Key]bool, len(liveKeys))}
+	for _, key := range liveKeys {
+		next.isLive[key] = true
+	}
 	s.mutex.Lock()
-	s.collectedBelow = max(s.collectedBelow, throughStamp+1)
+	if next.firstStamp >= s.fence.firstStamp {
+		s.fence = next
+	}
 	s.mutex.Unlock()
-	s.dropPayloads(func(key Key) bool { return key.Stamp <= throughStamp })
-	s.records.Collect(throughStamp, nil)
+	s.collectPayloads(next)
+}
+
+func (s *Store) collectPayloads(f *fence) {
+	s.dropPayloads(f.isCollected)
+	s.records.CollectFunc(f.firstStamp-1, func(key segment.Key) bool { return f.isCollected(decodeKey([keyBytes]byte(key[:]))) })
 }
 
 // dropPayloads removes the payloads that isDropped selects from memory.
@@ -154,10 +163,19 @@ func (s *Store) dropPayloads(isDropped func(Key) bool) {
 	s.cache.dropPayloads(isDropped)
 }
 
-func (s *Store) getCollectedBelow() uint64 {
+// A fence holds the arguments of a Collect. It is immutable.
+type fence struct {
+	// firstStamp is the lowest stamp of which no payload is collected.
+	firstStamp uint64
+	isLive     map[Key]bool
+}
+
+func (f *fence) isCollected(key Key) bool { return key.Stamp < f.firstStamp && !f.isLive[key] }
+
+func (s *Store) getFence() *fence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.collectedBelow
+	return s.fence
 }
 
 // GetNodeID returns Options.NodeID.
@@ -179,21 +197,27 @@ func (s *Store) handleStore(ctx context.Context, _ uint64, request []byte) ([]by
 	if err := cmp.Or(err, s.CheckWritable()); err != nil {
 		return nil, err
 	}
-	before := s.getCollectedBelow()
+	before, keys := s.getFence(), make([]Key, len(fragments))
 	records := make([]segment.Record, 0, len(fragments))
-	for _, f := range fragments {
-		if key := decodeKey([keyBytes]byte(f.ID[len(f.ID)-keyBytes:])); key.Stamp >= before {
+	for index, f := range fragments {
+		key := decodeKey([keyBytes]byte(f.ID[len(f.ID)-keyBytes:]))
+		if keys[index] = key; !before.isCollected(key) {
 			records = append(records, segment.Record{Key: key.toRecordKey(f.DataShardCount), Stamp: key.Stamp, Body: f.Encoded})
 		}
 	}
 	if err := s.records.Put(ctx, records...); err != nil {
 		return nil, err
 	}
-	after := s.getCollectedBelow()
-	if slices.ContainsFunc(records, func(record segment.Record) bool { return record.Stamp < after }) {
-		s.records.Collect(after-1, nil) // Collect ran during the write, and may have missed these records.
+	after, firstStamp := s.getFence(), uint64(0)
+	for _, key := range keys {
+		if before.isCollected(key) || after.isCollected(key) {
+			firstStamp = max(firstStamp, key.Stamp+1)
+		}
 	}
-	return binary.LittleEndian.AppendUint64(nil, after), nil
+	if firstStamp > 0 && after != before {
+		s.collectPayloads(after) // Collect ran during the write, and may have missed these records.
+	}
+	return binary.LittleEndian.AppendUint64(nil, firstStamp), nil
 }
 
 func (s *Store) handleFetch(ctx context.Context, from uint64, request []byte) ([]byte, error) {

@@ -69,13 +69,14 @@ func (m *machine) buildOptions() node.Options {
 	return node.Options{
 		ClusterID: "faulttest", NodeID: m.nodeID, DataDirectory: dataDirectory, PeerListenAddress: m.peerAddress, Peers: peers,
 		TicketKeys: [][]byte{[]byte(strings.Repeat("k", 32))}, Grouping: grouping.DefaultConfig(), FS: m.disk, Logger: m.logger,
-		Now: func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
+		Now: func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) }, StepBytes: m.cluster.stepBytes,
 	}
 }
 
 // cluster implements verify.Cluster inside a synctest bubble.
 type cluster struct {
 	seed         uint64
+	stepBytes    int
 	logger       *slog.Logger
 	network      *memnet.Network
 	founders     []*machine
@@ -92,10 +93,13 @@ type cluster struct {
 }
 
 // startNodes starts nodeCount nodes without a task.
-func startNodes(t *testing.T, nodeCount int, seed uint64) *cluster {
+func startNodes(t *testing.T, nodeCount int, seed uint64, configure ...func(*cluster)) *cluster {
 	logFile, err := os.Create(filepath.Join(t.ArtifactDir(), "nodes.log"))
 	require.NoError(t, err)
 	c := &cluster{seed: seed, logger: slog.New(slog.NewTextHandler(logFile, nil)), network: memnet.New(seed), machines: map[uint64]*machine{}}
+	for _, apply := range configure {
+		apply(c)
+	}
 	c.network.SetDelay(100*time.Microsecond, 2*time.Millisecond)
 	c.httpTransport = &http.Transport{MaxIdleConnsPerHost: 16, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 		return c.network.GetHost("client").Dial(ctx, address)
@@ -121,8 +125,8 @@ func startNodes(t *testing.T, nodeCount int, seed uint64) *cluster {
 }
 
 // startCluster starts nodeCount nodes and the load of options, which needs only a seed, a rate and durations.
-func startCluster(t *testing.T, nodeCount int, options verify.Options) *cluster {
-	c := startNodes(t, nodeCount, options.Seed)
+func startCluster(t *testing.T, nodeCount int, options verify.Options, configure ...func(*cluster)) *cluster {
+	c := startNodes(t, nodeCount, options.Seed, configure...)
 	for _, founder := range c.founders {
 		options.Endpoints = append(options.Endpoints, "http://"+formatHTTPAddress(founder.nodeID))
 	}

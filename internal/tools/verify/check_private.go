@@ -99,8 +99,8 @@ func checkNoisyMarks(history *History, result *CheckResult) {
 	for index, list := range history.GroupLists {
 		applied := map[uint64][]*Update{}
 		for _, update := range updates {
-			if receipt := update.Receipts[0]; receipt.Epoch <= list.Version {
-				group := groups.resolveGroup(receipt.Group, list.Version)
+			receipt := update.Receipts[0]
+			if group := groups.resolveGroup(receipt.Group, list.Version); isApplied(list, group, receipt.Epoch) {
 				applied[group] = append(applied[group], update)
 			}
 		}

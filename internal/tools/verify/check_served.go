@@ -72,13 +72,13 @@ func checkServedMarks(history *History, result *CheckResult) {
 		for _, update := range updates {
 			receipt := update.Receipts[0]
 			group := groups.resolveGroup(receipt.Group, list.Version)
-			isApplied := receipt.Epoch <= list.Version && served[group].Marks != nil
+			canBeApplied := receipt.Epoch <= list.Version && served[group].Marks != nil
 			switch {
-			case isApplied && served[group].Marks.Bit(update.Mark) == 1:
+			case canBeApplied && served[group].Marks.Bit(update.Mark) == 1:
 				presentCounts[group]++
 			case isServedAnywhere.Bit(update.Mark) == 1:
 				result.addViolation("%v is in a served model at version %d, but group %d has not released it", update, list.Version, group)
-			case isApplied:
+			case canBeApplied && isApplied(list, group, receipt.Epoch):
 				absent[group] = append(absent[group], update)
 			}
 		}

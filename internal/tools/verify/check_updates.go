@@ -50,16 +50,20 @@ func checkCounters(history *History, result *CheckResult) {
 	}
 	groups := history.buildLineage()
 	for _, list := range history.GroupLists {
-		expected := map[uint64]uint64{}
+		expected, minApplied := map[uint64]uint64{}, map[uint64]uint64{}
 		for key, count := range counts {
+			group := groups.resolveGroup(key.group, list.Version)
 			if key.epoch <= list.Version {
-				expected[groups.resolveGroup(key.group, list.Version)] += count
+				expected[group] += count
+			}
+			if isApplied(list, group, key.epoch) {
+				minApplied[group] += count
 			}
 		}
 		for _, group := range list.Groups {
-			if !isInRange(group.AppliedUpdateCount, expected[group.ID]) {
-				result.addViolation("group %d counts %d updates at version %d, but %d were acknowledged",
-					group.ID, group.AppliedUpdateCount, list.Version, expected[group.ID])
+			if !isInRange(group.AppliedUpdateCount+group.HeldUpdateCount, expected[group.ID]) || group.AppliedUpdateCount < minApplied[group.ID] {
+				result.addViolation("group %d counts %d updates and holds %d at version %d, but %d were acknowledged",
+					group.ID, group.AppliedUpdateCount, group.HeldUpdateCount, list.Version, expected[group.ID])
 			}
 		}
 	}
@@ -119,7 +123,8 @@ func checkMarks(history *History, result *CheckResult) {
 			result.addViolation("%v is lost: it never reached a model", update)
 		case len(own) > 1:
 			result.addViolation("%v was applied again or removed: %+v", update, own)
-		case receipt.Epoch <= own[0].PreviousVersion || receipt.Epoch > own[0].Version:
+		case receipt.Epoch > own[0].Version,
+			isApplied(history.findGroupList(own[0].PreviousVersion), groups.resolveGroup(receipt.Group, own[0].PreviousVersion), receipt.Epoch):
 			result.addViolation("%v was applied in another epoch: %+v", update, own[0])
 		case model == nil || !(model[update.Mark] > 0):
 			result.addViolation("%v is missing from the final model of group %d", update, finalGroup)

@@ -157,8 +157,8 @@ func (h *History) estimateMarkWeights(list api.GroupList, parameterCount int) ma
 	groups := h.buildLineage()
 	for _, update := range h.listAcknowledged() {
 		receipt := update.Receipts[0]
-		model := weights[groups.resolveGroup(receipt.Group, list.Version)]
-		if model != nil && update.Mark != noMark && receipt.Epoch <= list.Version {
+		group := groups.resolveGroup(receipt.Group, list.Version)
+		if model := weights[group]; model != nil && update.Mark != noMark && isApplied(list, group, receipt.Epoch) {
 			model[update.Mark] = float32(receipt.Balance)
 		}
 	}

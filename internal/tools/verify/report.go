@@ -26,6 +26,8 @@ type Report struct {
 	LongestGap Gap `json:"longest_ack_gap"`
 	// Gaps lists those over minReportedGap.
 	Gaps []Gap `json:"ack_gaps"`
+	// MaxHeldEpochCount is the most epochs that have held one update for a later one.
+	MaxHeldEpochCount uint64 `json:"max_held_epoch_count"`
 	// EventCounts is keyed by source and type, such as "operator merge".
 	EventCounts map[string]int `json:"event_counts"`
 	Events      []api.Event    `json:"events"`
@@ -161,6 +163,7 @@ func (r *Run) buildReport(loadDuration time.Duration) *Report {
 	for refusal, count := range r.history.Refusals {
 		report.Refusals = append(report.Refusals, RefusalCount{refusal, count})
 	}
+	report.MaxHeldEpochCount = r.history.countMaxHeldEpochs()
 	slices.SortFunc(report.Refusals, func(a, b RefusalCount) int { return cmp.Compare(b.Count, a.Count) })
 	return report
 }

@@ -1426,7 +1426,9 @@ type Update struct {
 	// Set by the ledger if Client.erased_epoch is.
 	WasErased bool `protobuf:"varint,51,opt,name=was_erased,json=wasErased,proto3" json:"was_erased,omitempty"`
 	// Set by the ledger in a client's first update: Client.former_group.
-	FormerGroup   uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
+	FormerGroup uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
+	// Opaque to the ledger: the size of the body, or 0 if it is unknown.
+	BodyBytes     uint32 `protobuf:"varint,90,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1580,13 +1582,22 @@ func (x *Update) GetFormerGroup() uint64 {
 	return 0
 }
 
-// UpdateBatch stores the updates that one AcceptBatch added to an epoch.
+func (x *Update) GetBodyBytes() uint32 {
+	if x != nil {
+		return x.BodyBytes
+	}
+	return 0
+}
+
+// UpdateBatch stores the updates that one AcceptBatch added to an epoch, or those of one group that its seal has held.
 type UpdateBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Updates       []*Update              `protobuf:"bytes,2,rep,name=updates,proto3" json:"updates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Updates []*Update              `protobuf:"bytes,2,rep,name=updates,proto3" json:"updates,omitempty"`
+	// The task time at which that epoch was opened.
+	TaskTimeMilliseconds uint64 `protobuf:"varint,3,opt,name=task_time_milliseconds,json=taskTimeMilliseconds,proto3" json:"task_time_milliseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *UpdateBatch) Reset() {
@@ -1631,6 +1642,13 @@ func (x *UpdateBatch) GetUpdates() []*Update {
 		return x.Updates
 	}
 	return nil
+}
+
+func (x *UpdateBatch) GetTaskTimeMilliseconds() uint64 {
+	if x != nil {
+		return x.TaskTimeMilliseconds
+	}
+	return 0
 }
 
 // Report adds a client's held-out losses to the open epoch. The ledger only copies the fields after client; see check.Report.
@@ -1763,7 +1781,11 @@ type Seal struct {
 	// The outcome of one pending Advance, in any task. Unless it has a rejection, elapsed_milliseconds includes that.
 	Advance *Outcome `protobuf:"bytes,5,opt,name=advance,proto3" json:"advance,omitempty"`
 	// Set by the ledger: the number of RestartEpoch commands.
-	RestartCount  uint64 `protobuf:"varint,6,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
+	RestartCount uint64 `protobuf:"varint,6,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
+	// The live groups whose updates stay unsealed, in increasing order. The ledger removes those that cannot be held. See hold.go.
+	HeldGroups []uint64 `protobuf:"varint,7,rep,packed,name=held_groups,json=heldGroups,proto3" json:"held_groups,omitempty"`
+	// Set by the ledger while a backup waits for held updates: the updates of later epochs than this one stay unsealed too.
+	LastEpoch     uint64 `protobuf:"varint,8,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1836,6 +1858,20 @@ func (x *Seal) GetAdvance() *Outcome {
 func (x *Seal) GetRestartCount() uint64 {
 	if x != nil {
 		return x.RestartCount
+	}
+	return 0
+}
+
+func (x *Seal) GetHeldGroups() []uint64 {
+	if x != nil {
+		return x.HeldGroups
+	}
+	return nil
+}
+
+func (x *Seal) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
 	}
 	return 0
 }
@@ -2329,9 +2365,10 @@ type Retention struct {
 	Backup bool   `protobuf:"varint,3,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Set by the ledger: the stamp of a creation's blobs.
 	Stamp uint64 `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// Set by the ledger: the epoch of a backup from its seal, and the counters from its publication.
+	// Set by the ledger: the epoch of a backup from its seal, and the counters and the version from the publication of its last update.
 	Epoch         uint64    `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Counters      *Counters `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`
+	Version       uint64    `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2408,13 +2445,22 @@ func (x *Retention) GetCounters() *Counters {
 	return nil
 }
 
+func (x *Retention) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // SealRequest asks the leader to seal an open epoch once that has lasted for a duration.
 type SealRequest struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Epoch                uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	DurationMilliseconds uint64                 `protobuf:"varint,2,opt,name=duration_milliseconds,json=durationMilliseconds,proto3" json:"duration_milliseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Unless it is set, the request also raises Control.flushed_epoch to epoch.
+	AllowsHolding bool `protobuf:"varint,3,opt,name=allows_holding,json=allowsHolding,proto3" json:"allows_holding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SealRequest) Reset() {
@@ -2459,6 +2505,13 @@ func (x *SealRequest) GetDurationMilliseconds() uint64 {
 		return x.DurationMilliseconds
 	}
 	return 0
+}
+
+func (x *SealRequest) GetAllowsHolding() bool {
+	if x != nil {
+		return x.AllowsHolding
+	}
+	return false
 }
 
 // Advance asks the leader to add to the task time with a seal.
@@ -2843,8 +2896,12 @@ type Control struct {
 	// The request with the shortest duration for the open epoch, if any.
 	SealRequest     *SealRequest `protobuf:"bytes,51,opt,name=seal_request,json=sealRequest,proto3" json:"seal_request,omitempty"`
 	PendingAdvances []*Advance   `protobuf:"bytes,52,rep,name=pending_advances,json=pendingAdvances,proto3" json:"pending_advances,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The earliest published epoch that has accepted an update which is still held, or 0.
+	FirstHeldEpoch uint64 `protobuf:"varint,53,opt,name=first_held_epoch,json=firstHeldEpoch,proto3" json:"first_held_epoch,omitempty"`
+	// The leader is asked to hold no update of an epoch up to this one.
+	FlushedEpoch  uint64 `protobuf:"varint,54,opt,name=flushed_epoch,json=flushedEpoch,proto3" json:"flushed_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -2966,6 +3023,20 @@ func (x *Control) GetPendingAdvances() []*Advance {
 		return x.PendingAdvances
 	}
 	return nil
+}
+
+func (x *Control) GetFirstHeldEpoch() uint64 {
+	if x != nil {
+		return x.FirstHeldEpoch
+	}
+	return 0
+}
+
+func (x *Control) GetFlushedEpoch() uint64 {
+	if x != nil {
+		return x.FlushedEpoch
+	}
+	return 0
 }
 
 type Counters struct {
@@ -3192,6 +3263,9 @@ type Seed struct {
 	Vectors []*NamedVector `protobuf:"bytes,11,rep,name=vectors,proto3" json:"vectors,omitempty"`
 	// Set by the ledger.
 	ReleaseCount uint64 `protobuf:"varint,60,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
+	// Set by the ledger: the number of held updates of the published epochs, and the epoch of the oldest, or 0.
+	HeldUpdateCount uint64 `protobuf:"varint,120,opt,name=held_update_count,json=heldUpdateCount,proto3" json:"held_update_count,omitempty"`
+	FirstHeldEpoch  uint64 `protobuf:"varint,121,opt,name=first_held_epoch,json=firstHeldEpoch,proto3" json:"first_held_epoch,omitempty"`
 	// Opaque to the ledger: check.MarshalState.
 	Check []byte `protobuf:"bytes,70,opt,name=check,proto3" json:"check,omitempty"`
 	// The engine's counts of what became of the applied updates. The ledger verifies them.
@@ -3316,6 +3390,20 @@ func (x *Seed) GetVectors() []*NamedVector {
 func (x *Seed) GetReleaseCount() uint64 {
 	if x != nil {
 		return x.ReleaseCount
+	}
+	return 0
+}
+
+func (x *Seed) GetHeldUpdateCount() uint64 {
+	if x != nil {
+		return x.HeldUpdateCount
+	}
+	return 0
+}
+
+func (x *Seed) GetFirstHeldEpoch() uint64 {
+	if x != nil {
+		return x.FirstHeldEpoch
 	}
 	return 0
 }
@@ -4178,7 +4266,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\runblock_count\x18\x06 \x01(\x04R\funblockCount\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
-	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\x92\x04\n" +
+	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xb1\x04\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\fR\aattempt\x12\x1f\n" +
@@ -4200,12 +4288,15 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rcohort_member\x182 \x01(\bR\fcohortMember\x12\x1d\n" +
 	"\n" +
 	"was_erased\x183 \x01(\bR\twasErased\x12!\n" +
-	"\fformer_group\x18P \x01(\x04R\vformerGroupB\f\n" +
+	"\fformer_group\x18P \x01(\x04R\vformerGroup\x12\x1d\n" +
 	"\n" +
-	"_alignment\"R\n" +
+	"body_bytes\x18Z \x01(\rR\tbodyBytesB\f\n" +
+	"\n" +
+	"_alignment\"\x88\x01\n" +
 	"\vUpdateBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
-	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\"\xa4\x02\n" +
+	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\x124\n" +
+	"\x16task_time_milliseconds\x18\x03 \x01(\x04R\x14taskTimeMilliseconds\"\xa4\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
@@ -4217,14 +4308,18 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\aforeign\x18\r \x01(\bR\aforeign\x12\x1b\n" +
 	"\trunner_up\x18\x0e \x01(\x04R\brunnerUp\x12#\n" +
 	"\rincludes_head\x18\x0f \x01(\bR\fincludesHead\x12\x18\n" +
-	"\ametrics\x18x \x01(\fR\ametricsJ\x04\b\x04\x10\x05J\x04\b\b\x10\r\"\xf8\x01\n" +
+	"\ametrics\x18x \x01(\fR\ametricsJ\x04\b\x04\x10\x05J\x04\b\b\x10\r\"\xb8\x02\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\x12:\n" +
 	"\x19counted_unix_milliseconds\x18\x03 \x01(\x03R\x17countedUnixMilliseconds\x12\x16\n" +
 	"\x06backup\x18\x04 \x01(\bR\x06backup\x12.\n" +
 	"\aadvance\x18\x05 \x01(\v2\x14.acfl.ledger.OutcomeR\aadvance\x12#\n" +
-	"\rrestart_count\x18\x06 \x01(\x04R\frestartCount\"\x8b\x03\n" +
+	"\rrestart_count\x18\x06 \x01(\x04R\frestartCount\x12\x1f\n" +
+	"\vheld_groups\x18\a \x03(\x04R\n" +
+	"heldGroups\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\b \x01(\x04R\tlastEpoch\"\x8b\x03\n" +
 	"\aPublish\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\n" +
@@ -4271,17 +4366,19 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\aR\tnamespace\x122\n" +
 	"\aclients\x18\x02 \x03(\v2\x18.acfl.ledger.ClientEntryR\aclients\x12*\n" +
 	"\x06events\x18\x03 \x03(\v2\x12.acfl.ledger.EventR\x06events\x122\n" +
-	"\asamples\x18< \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\"\xa6\x01\n" +
+	"\asamples\x18< \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\"\xc0\x01\n" +
 	"\tRetention\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x04R\x04node\x12\x16\n" +
 	"\x06backup\x18\x03 \x01(\bR\x06backup\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x04R\x05stamp\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x121\n" +
-	"\bcounters\x18\x06 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\"X\n" +
+	"\bcounters\x18\x06 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12\x18\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\"\x7f\n" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
-	"\x15duration_milliseconds\x18\x02 \x01(\x04R\x14durationMilliseconds\"L\n" +
+	"\x15duration_milliseconds\x18\x02 \x01(\x04R\x14durationMilliseconds\x12%\n" +
+	"\x0eallows_holding\x18\x03 \x01(\bR\rallowsHolding\"L\n" +
 	"\aAdvance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\"$\n" +
@@ -4309,7 +4406,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x16task_time_milliseconds\x18x \x01(\x04R\x14taskTimeMilliseconds\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x98\x05\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xe7\x05\n" +
 	"\aControl\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12\x16\n" +
@@ -4327,7 +4424,9 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"retentions\x182 \x03(\v2\x16.acfl.ledger.RetentionR\n" +
 	"retentions\x12;\n" +
 	"\fseal_request\x183 \x01(\v2\x18.acfl.ledger.SealRequestR\vsealRequest\x12?\n" +
-	"\x10pending_advances\x184 \x03(\v2\x14.acfl.ledger.AdvanceR\x0fpendingAdvances\"\xbd\x03\n" +
+	"\x10pending_advances\x184 \x03(\v2\x14.acfl.ledger.AdvanceR\x0fpendingAdvances\x12(\n" +
+	"\x10first_held_epoch\x185 \x01(\x04R\x0efirstHeldEpoch\x12#\n" +
+	"\rflushed_epoch\x186 \x01(\x04R\fflushedEpoch\"\xbd\x03\n" +
 	"\bCounters\x122\n" +
 	"\x15accepted_update_count\x18\x01 \x01(\x04R\x13acceptedUpdateCount\x120\n" +
 	"\x14applied_update_count\x18\x02 \x01(\x04R\x12appliedUpdateCount\x124\n" +
@@ -4347,7 +4446,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
 	"\vevent_count\x18\x06 \x01(\x04R\n" +
 	"eventCount\x124\n" +
-	"\x16task_time_milliseconds\x18\a \x01(\x04R\x14taskTimeMilliseconds\"\x94\x06\n" +
+	"\x16task_time_milliseconds\x18\a \x01(\x04R\x14taskTimeMilliseconds\"\xea\x06\n" +
 	"\x04Seed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x14\n" +
@@ -4361,7 +4460,9 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14applied_update_count\x18\n" +
 	" \x01(\x04R\x12appliedUpdateCount\x122\n" +
 	"\avectors\x18\v \x03(\v2\x18.acfl.ledger.NamedVectorR\avectors\x12#\n" +
-	"\rrelease_count\x18< \x01(\x04R\freleaseCount\x12\x14\n" +
+	"\rrelease_count\x18< \x01(\x04R\freleaseCount\x12*\n" +
+	"\x11held_update_count\x18x \x01(\x04R\x0fheldUpdateCount\x12(\n" +
+	"\x10first_held_epoch\x18y \x01(\x04R\x0efirstHeldEpoch\x12\x14\n" +
 	"\x05check\x18F \x01(\fR\x05check\x122\n" +
 	"\x15buffered_update_count\x18\x1e \x01(\x04R\x13bufferedUpdateCount\x122\n" +
 	"\x15released_update_count\x18\x1f \x01(\x04R\x13releasedUpdateCount\x120\n" +

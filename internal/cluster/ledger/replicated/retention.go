@@ -83,7 +83,7 @@ func (r *Retention) Close(ctx context.Context) {
 }
 
 // WaitForBackup returns the stored state at the seal of the backup's epoch, and the view with the catalog and the counters
-// of its publication. The caller closes the snapshot.
+// that have exactly the updates up to it. The caller closes the snapshot.
 func (r *Retention) WaitForBackup(ctx context.Context) (consensus.Snapshot, *ledger.View, error) {
 	view, err := r.ledger.WaitForView(ctx, func(view *ledger.View) bool {
 		record := view.FindRetention(r.ID)
@@ -99,7 +99,7 @@ func (r *Retention) WaitForBackup(ctx context.Context) (consensus.Snapshot, *led
 		return nil, nil, ErrSealMissed
 	}
 	published := *view
-	published.Catalog, published.Counters = view.FindCatalog(record.Epoch), ledger.DecodeCounters(record.Counters)
+	published.Catalog, published.Counters = view.FindCatalog(record.Version), ledger.DecodeCounters(record.Counters)
 	r.atSeal = nil
 	return atSeal, &published, nil
 }

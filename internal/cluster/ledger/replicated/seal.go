@@ -33,25 +33,57 @@ func (l *Ledger) ProposeSeal(ctx context.Context, seal *ledgerpb.Seal) error {
 }
 
 // RequestSeal has the leader seal the open epoch once that has lasted for duration, and returns its number.
-func (l *Ledger) RequestSeal(ctx context.Context, duration time.Duration) (epoch uint64, _ error) {
+func (l *Ledger) RequestSeal(ctx context.Context, duration time.Duration, allowsHolding bool) (epoch uint64, _ error) {
 	view, err := l.ReadView(ctx)
 	if err != nil {
 		return 0, err
 	}
-	request := &ledgerpb.SealRequest{Epoch: view.GetOpenEpoch(), DurationMilliseconds: uint64(duration.Milliseconds())}
-	if earlier := view.Control.SealRequest; earlier == nil || earlier.DurationMilliseconds > request.DurationMilliseconds {
+	request := &ledgerpb.SealRequest{Epoch: view.GetOpenEpoch(), DurationMilliseconds: uint64(duration.Milliseconds()), AllowsHolding: allowsHolding}
+	earlier := view.Control.SealRequest
+	if earlier == nil || earlier.DurationMilliseconds > request.DurationMilliseconds || !allowsHolding && view.Control.FlushedEpoch < request.Epoch {
 		_, err = l.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_RequestSeal{RequestSeal: request}})
 	}
 	return request.Epoch, err
 }
 
-// Flush is RequestSeal that waits for the publication. Every update that was accepted before the call is then published.
-func (l *Ledger) Flush(ctx context.Context, duration time.Duration) (*ledger.View, error) {
-	epoch, err := l.RequestSeal(ctx, duration)
+// PublishOpenEpoch returns once the open epoch, which lasts at most for duration, is published. That epoch can hold updates.
+func (l *Ledger) PublishOpenEpoch(ctx context.Context, duration time.Duration) (*ledger.View, error) {
+	epoch, err := l.RequestSeal(ctx, duration, true)
 	if err != nil {
 		return nil, err
 	}
 	return l.WaitForVersion(ctx, epoch)
+}
+
+// Flush is PublishOpenEpoch that returns only once every update that was accepted before the call is published.
+func (l *Ledger) Flush(ctx context.Context, duration time.Duration) (*ledger.View, error) {
+	epoch, err := l.RequestSeal(ctx, duration, false)
+	if err != nil {
+		return nil, err
+	}
+	return l.WaitForAppliedEpoch(ctx, epoch)
+}
+
+// WaitForAppliedEpoch returns once every update that was accepted in epoch or earlier is published.
+func (l *Ledger) WaitForAppliedEpoch(ctx context.Context, epoch uint64) (*ledger.View, error) {
+	return l.WaitForView(ctx, func(view *ledger.View) bool { return view.GetAppliedEpoch() >= epoch })
+}
+
+// WaitForAcceptedUpdates returns once every update that was accepted before the call is published or discarded.
+// Unlike Flush, it seals an epoch early only if one of those updates was held.
+func (l *Ledger) WaitForAcceptedUpdates(ctx context.Context) error {
+	view, err := l.ReadView(ctx)
+	if err != nil || view.CountUnpublishedUpdates() == 0 {
+		return err
+	}
+	lastEpoch := view.GetOpenEpoch()
+	if batches := view.UnsealedBatches; len(batches) == 0 || batches[len(batches)-1].Epoch < lastEpoch {
+		lastEpoch--
+	}
+	if view, err = l.WaitForVersion(ctx, lastEpoch); err == nil && view.GetAppliedEpoch() < lastEpoch {
+		_, err = l.Flush(ctx, 0)
+	}
+	return err
 }
 
 // AdvanceTime is Flush that also adds elapsed to the task time. It returns the view with ErrAdvanceRefused too.
@@ -77,7 +109,7 @@ func (l *Ledger) AdvanceTime(ctx context.Context, elapsed time.Duration) (*ledge
 			}
 			continue
 		}
-		view, err := l.WaitForVersion(ctx, outcome.Epoch)
+		view, err := l.WaitForAppliedEpoch(ctx, outcome.Epoch)
 		if err == nil && outcome.Rejection != "" {
 			err = fmt.Errorf("%w: %s", ErrAdvanceRefused, outcome.Rejection)
 		}

@@ -170,6 +170,7 @@ type LiveSet struct {
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Digests       [][]byte               `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
 	SettledStamp  uint64                 `protobuf:"varint,3,opt,name=settled_stamp,json=settledStamp,proto3" json:"settled_stamp,omitempty"`
+	HeldPayloads  []*PayloadKey          `protobuf:"bytes,4,rep,name=held_payloads,json=heldPayloads,proto3" json:"held_payloads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +226,65 @@ func (x *LiveSet) GetSettledStamp() uint64 {
 	return 0
 }
 
+func (x *LiveSet) GetHeldPayloads() []*PayloadKey {
+	if x != nil {
+		return x.HeldPayloads
+	}
+	return nil
+}
+
+type PayloadKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamp         uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Attempt       []byte                 `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayloadKey) Reset() {
+	*x = PayloadKey{}
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayloadKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayloadKey) ProtoMessage() {}
+
+func (x *PayloadKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayloadKey.ProtoReflect.Descriptor instead.
+func (*PayloadKey) Descriptor() ([]byte, []int) {
+	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PayloadKey) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *PayloadKey) GetAttempt() []byte {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
 var File_internal_epoch_capacity_capacitypb_capacity_proto protoreflect.FileDescriptor
 
 const file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc = "" +
@@ -241,11 +301,16 @@ const file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc = "" +
 	"\x14exclusive_disk_bytes\x18\a \x01(\x03R\x12exclusiveDiskBytesJ\x04\b\x04\x10\x05\"^\n" +
 	"\x11SuccessfulAttempt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
-	"\x15duration_milliseconds\x18\x02 \x01(\x03R\x14durationMilliseconds\"b\n" +
+	"\x15duration_milliseconds\x18\x02 \x01(\x03R\x14durationMilliseconds\"\xa2\x01\n" +
 	"\aLiveSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\fR\adigests\x12#\n" +
-	"\rsettled_stamp\x18\x03 \x01(\x04R\fsettledStampB9Z7github.com/acfl/acfl/internal/epoch/capacity/capacitypbb\x06proto3"
+	"\rsettled_stamp\x18\x03 \x01(\x04R\fsettledStamp\x12>\n" +
+	"\rheld_payloads\x18\x04 \x03(\v2\x19.acfl.capacity.PayloadKeyR\fheldPayloads\"<\n" +
+	"\n" +
+	"PayloadKey\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\fR\aattemptB9Z7github.com/acfl/acfl/internal/epoch/capacity/capacitypbb\x06proto3"
 
 var (
 	file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescOnce sync.Once
@@ -259,19 +324,21 @@ func file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP() []byte
 	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescData
 }
 
-var file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_epoch_capacity_capacitypb_capacity_proto_goTypes = []any{
 	(*Report)(nil),            // 0: acfl.capacity.Report
 	(*SuccessfulAttempt)(nil), // 1: acfl.capacity.SuccessfulAttempt
 	(*LiveSet)(nil),           // 2: acfl.capacity.LiveSet
+	(*PayloadKey)(nil),        // 3: acfl.capacity.PayloadKey
 }
 var file_internal_epoch_capacity_capacitypb_capacity_proto_depIdxs = []int32{
 	1, // 0: acfl.capacity.Report.last_attempt:type_name -> acfl.capacity.SuccessfulAttempt
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: acfl.capacity.LiveSet.held_payloads:type_name -> acfl.capacity.PayloadKey
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_epoch_capacity_capacitypb_capacity_proto_init() }
@@ -285,7 +352,7 @@ func file_internal_epoch_capacity_capacitypb_capacity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc), len(file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,8 +1,8 @@
 package payload
 
-func (s *Store) Collect(throughStamp uint64) {
+func (s *Store) Collect(throughStamp uint64, liveKeys ...Key) {
 	if isPlanted("early collection") {
 		throughStamp++
 	}
-	s.original_Collect(throughStamp)
+	s.original_Collect(throughStamp, liveKeys...)
 }

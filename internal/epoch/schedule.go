@@ -1,0 +1,98 @@
+package epoch
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+)
+
+// A group's step writes several models, however few updates it applies. So a seal takes the updates of the groups
+// that are due, and holds the others in the ledger. The cost of the epochs then follows the uploads, and not the number of groups.
+//
+// Uploads earn a credit of model bytes, which the groups spend in the order of their held updates times their wait.
+// A group then steps at a rate proportional to the square root of its rate of updates, which holds the fewest
+// payloads for a given rate of steps. See journal/held-updates.md.
+const (
+	// uploadBytesPerStepByte bytes of uploads earn the step of one byte of a model.
+	uploadBytesPerStepByte = 8
+	// A lightly loaded task earns minStepBytesPerSecond instead, and saves up to maxSavedBytes, rounded up to whole models.
+	minStepBytesPerSecond = 4 << 20
+	maxSavedBytes         = 32 << 20
+	// Whatever the credit, a group is due once it has waited a second for each groupStepBytesPerSecond of its model, or for maxWaitSeconds.
+	groupStepBytesPerSecond = 64 << 10
+	maxWaitSeconds          = 300
+)
+
+// backlog describes the unsealed updates of one group.
+type backlog struct {
+	group, owner uint64
+	updateCount  int
+	bodyBytes    float64
+	// waitedSeconds is the task time since the epoch of the oldest update was opened.
+	waitedSeconds float64
+	// isFlushed is set if a flush waits for one of the updates. isForced is set if an erasure or an operation does, and overrides all limits.
+	isFlushed, isForced bool
+}
+
+// sealLimits are the inputs of one seal, apart from the backlogs.
+type sealLimits struct {
+	modelBytes float64
+	// uploadedBytes and elapsedSeconds cover the open epoch.
+	uploadedBytes, elapsedSeconds float64
+	waitLimitSeconds              float64
+	// The seal takes at most maxStepCount groups, and an equal share of them for each of ownerCount owners.
+	maxStepCount, ownerCount int
+	// Groups are due while the seal would hold over maxHeldCount updates, or over maxHeldBytes of them.
+	maxHeldCount int
+	maxHeldBytes float64
+}
+
+// scheduler chooses the groups of each seal. It needs no durable state, since the waits come from the ledger.
+type scheduler struct {
+	// creditBytes is what the earlier seals have left.
+	creditBytes float64
+}
+
+func newScheduler() scheduler { return scheduler{creditBytes: math.Inf(1)} }
+
+// computeWaitLimit keeps a held group from looking idle for a substantial part of retireAfterSeconds.
+func computeWaitLimit(modelBytes, retireAfterSeconds float64) float64 {
+	return min(modelBytes/groupStepBytesPerSecond, maxWaitSeconds, retireAfterSeconds/4)
+}
+
+// selectDueGroups returns the set of the groups whose updates the seal takes.
+func (s *scheduler) selectDueGroups(backlogs map[uint64]*backlog, limits sealLimits) map[uint64]bool {
+	s.creditBytes = min(s.creditBytes, math.Ceil(maxSavedBytes/limits.modelBytes)*limits.modelBytes) +
+		max(limits.uploadedBytes/uploadBytesPerStepByte, minStepBytesPerSecond*limits.elapsedSeconds)
+	// The groups that cannot wait are first and in the order of their wait, so that the limits starve none.
+	getUrgency := func(b *backlog) float64 {
+		switch {
+		case b.isForced:
+			return math.Inf(1)
+		case b.isFlushed || b.waitedSeconds >= limits.waitLimitSeconds:
+			return 1 + b.waitedSeconds
+		default:
+			return 0
+		}
+	}
+	getPriority := func(b *backlog) float64 { return float64(b.updateCount) * b.waitedSeconds }
+	ordered := slices.SortedFunc(maps.Values(backlogs), func(left, right *backlog) int {
+		return cmp.Or(cmp.Compare(getUrgency(right), getUrgency(left)), cmp.Compare(getPriority(right), getPriority(left)), cmp.Compare(left.group, right.group))
+	})
+	heldCount, heldBytes := 0, 0.0
+	for _, b := range ordered {
+		heldCount, heldBytes = heldCount+b.updateCount, heldBytes+b.bodyBytes
+	}
+	isDue, stepCounts := map[uint64]bool{}, map[uint64]int{}
+	maxOwnerStepCount := (limits.maxStepCount + limits.ownerCount - 1) / limits.ownerCount
+	for _, b := range ordered {
+		isDesired := getUrgency(b) > 0 || s.creditBytes >= limits.modelBytes || heldCount > limits.maxHeldCount || heldBytes > limits.maxHeldBytes
+		if b.isForced || isDesired && len(isDue) < limits.maxStepCount && stepCounts[b.owner] < maxOwnerStepCount {
+			stepCounts[b.owner]++
+			isDue[b.group], s.creditBytes = true, max(0, s.creditBytes-limits.modelBytes)
+			heldCount, heldBytes = heldCount-b.updateCount, heldBytes-b.bodyBytes
+		}
+	}
+	return isDue
+}
