@@ -23,7 +23,8 @@ const (
 )
 
 // An inventory request is a generation and a stamp, 8 bytes little-endian each, and digests.
-// Its reply is the keys of the node's readable records of those chunks, which it then retains with that stamp.
+// Its reply is one byte, which is 1 if the node accepts repairs, and the keys of its readable records of those chunks.
+// The node then retains these with that stamp.
 var inventoryMethod = transport.Method{Name: "blob.inventory.2", Bulk: true}
 
 // A View is what one state of the ledger says about the voters and the writes.
@@ -46,6 +47,9 @@ func (s *Store) handleInventory(_ context.Context, from uint64, request []byte) 
 	}
 	if requested := binary.LittleEndian.Uint64(request); generation != requested {
 		return nil, fmt.Errorf("the node has the membership generation %d, not %d", generation, requested)
+	}
+	if reply = []byte{0}; s.checkRepairSpace() == nil && s.CheckWritable() == nil {
+		reply[0] = 1
 	}
 	for _, d := range Manifest(request[inventoryHeaderBytes:]).AppendDigests(nil) {
 		for _, key := range s.records.retainChunk(d, binary.LittleEndian.Uint64(request[8:])) {
@@ -85,11 +89,11 @@ func (s *Store) callNodes(ctx context.Context, nodes []uint64, method transport.
 
 // An inventory is what the voters that answered hold of some chunks.
 type inventory struct {
-	// shardIndexes covers all voters, and nodes has those that answered.
-	shardIndexes map[uint64]int
-	nodes        []uint64
-	failures     map[uint64]error
-	keys         map[digestPrefix]map[uint64][]segment.Key
+	// shardIndexes covers all voters, nodes has those that answered, and writable those of them that accept repairs.
+	shardIndexes    map[uint64]int
+	nodes, writable []uint64
+	failures        map[uint64]error
+	keys            map[digestPrefix]map[uint64][]segment.Key
 }
 
 // fetchInventory asks nodes, which are voters of view, for at most maxInventoryLength digests.
@@ -100,9 +104,16 @@ func (s *Store) fetchInventory(ctx context.Context, view View, retainedStamp uin
 		request = append(request, d[:]...)
 	}
 	replies, failures := s.callNodes(ctx, nodes, inventoryMethod, callTimeout, func(uint64) [][]byte { return [][]byte{request} })
-	i := inventory{assignShardIndexes(view.Voters), slices.Collect(maps.Keys(replies)), failures, map[digestPrefix]map[uint64][]segment.Key{}}
+	i := inventory{shardIndexes: assignShardIndexes(view.Voters), failures: failures, keys: map[digestPrefix]map[uint64][]segment.Key{}}
 	for node, reply := range replies {
-		for _, key := range Manifest(reply).AppendDigests(nil) {
+		if len(reply) == 0 {
+			continue
+		}
+		// This node's own refusal ends a repair with its cause.
+		if i.nodes = append(i.nodes, node); reply[0] == 1 || node == s.nodeID {
+			i.writable = append(i.writable, node)
+		}
+		for _, key := range Manifest(reply[1:]).AppendDigests(nil) {
 			prefix := digestPrefix(key[:])
 			if i.keys[prefix] == nil {
 				i.keys[prefix] = map[uint64][]segment.Key{}

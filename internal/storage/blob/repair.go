@@ -132,7 +132,7 @@ func (r *repair) addNode(nodes *[]uint64, node uint64) {
 // selectCodes returns the codes whose missing shards are to be stored next, or nil once the goal is met.
 func (r *repair) selectCodes(listed inventory, h holders) []int {
 	isHeld := func(k int) bool { return slices.Contains(h.byCode[k], r.nodeID) }
-	writable := r.excludeNodes(listed.nodes, &r.refusing)
+	writable := r.excludeNodes(listed.writable, &r.refusing)
 	countPossibleHolders := func(k int) int { return len(h.byCode[k]) + len(h.selectLacking(k, writable)) }
 	largestCode := CountDataShards(h.voterCount)
 	canCompleteLargest := r.goal != GoalCopy && countPossibleHolders(largestCode) == h.voterCount
@@ -223,7 +223,7 @@ func (r *repair) repairChunk(ctx context.Context, d Digest) error {
 		// A copy meets the goal without other nodes.
 		k, receivers := codes[0], []uint64{r.nodeID}
 		if k > 1 {
-			receivers = h.selectLacking(k, r.excludeNodes(listed.nodes, &r.refusing))
+			receivers = h.selectLacking(k, r.excludeNodes(listed.writable, &r.refusing))
 		}
 		stored, err := r.sendShards(ctx, Chunk{d, data}, k, receivers, listed.shardIndexes)
 		if err != nil {

@@ -65,13 +65,14 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	transport             *transport.Transport
-	nodeID                uint64
-	records               *localRecords
-	cache                 *Cache
-	sources, storageNodes *placement.Selector
-	writer                *quorum.Writer
-	loads                 singleflight.Group
+	transport    *transport.Transport
+	nodeID       uint64
+	records      *localRecords
+	cache        *Cache
+	sources      *placement.Selector
+	storageNodes *storageSelector
+	writer       *quorum.Writer
+	loads        singleflight.Group
 	// backgroundBytes accounts for the chunks still being sent after Write returned.
 	backgroundBytes  *semaphore.Weighted
 	pacer            pacer
@@ -98,7 +99,7 @@ func Open(options Options) (*Store, error) {
 		records:          newLocalRecords(records),
 		cache:            options.Cache,
 		sources:          placement.NewSelector(options.Transport, options.NodeID, fetchMethod),
-		storageNodes:     placement.NewSelector(options.Transport, options.NodeID, storeMethod),
+		storageNodes:     &storageSelector{Selector: placement.NewSelector(options.Transport, options.NodeID, storeMethod), isLagging: map[uint64]bool{}},
 		checkRepairSpace: options.CheckRepairSpace,
 		getGeneration:    options.GetGeneration,
 		backgroundBytes:  semaphore.NewWeighted(maxBackgroundBytes),

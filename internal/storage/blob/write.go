@@ -67,12 +67,14 @@ func (s *Store) Write(ctx context.Context, stamp uint64, chunks []Chunk, voters 
 	for _, chunk := range chunks {
 		request.DataBytes += len(chunk.Data)
 	}
+	roundCount := 0
 	request.StartTransfer = func(round *quorum.Round) (quorum.Transfer, error) {
 		encoded, err := encodeChunks(reason, stamp, chunks, round.DataShardCount, assignShardIndexes(round.Voters))
 		if err != nil {
 			return nil, err
 		}
-		t := &transfer{store: s, round: round, encoded: encoded}
+		roundCount++
+		t := &transfer{store: s, round: round, encoded: encoded, isRepeated: roundCount > 1}
 		t.ctx, t.cancel = context.WithCancel(s.ctx)
 		return t, nil
 	}
@@ -191,6 +193,13 @@ type transfer struct {
 	store   *Store
 	round   *quorum.Round
 	encoded *encodedChunks
+	// isRepeated is set if an earlier round has stalled or failed.
+	isRepeated bool
+
+	mutex sync.Mutex
+	// synced has the voters that have acknowledged. endTime is zero until Close.
+	synced  []uint64
+	endTime time.Time
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -201,13 +210,36 @@ func (t *transfer) SendFragments(voters []uint64) {
 	for _, voter := range voters {
 		t.sends.Go(func() {
 			_, err := t.store.storageNodes.Call(t.ctx, voter, t.encoded.requests[voter]...)
+			if err == nil {
+				t.recordSync(voter)
+			}
 			t.round.ReportOutcome(voter, err)
 		})
 	}
 }
 
+func (t *transfer) recordSync(voter uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.synced = append(t.synced, voter); t.endTime.IsZero() || time.Since(t.endTime) < hedgeDelay {
+		t.store.storageNodes.setLagging(voter, false)
+	}
+}
+
+func (t *transfer) recordEnd(isDurable bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.endTime = time.Now()
+	for _, voter := range t.round.Voters {
+		if isDurable && t.isRepeated && !slices.Contains(t.synced, voter) && t.store.transport.IsReachable(voter) {
+			t.store.storageNodes.setLagging(voter, true)
+		}
+	}
+}
+
 // Close lets the remaining sends of a durable encoding run for as long as the background limits allow.
 func (t *transfer) Close(isDurable bool) {
+	t.recordEnd(isDurable)
 	go func() {
 		defer t.cancel()
 		if heldBytes := int64(t.encoded.heldBytes); isDurable && t.store.backgroundBytes.TryAcquire(heldBytes) {

@@ -123,3 +123,35 @@ func stallDisk(c testCluster, id uint64) {
 		return nil
 	})
 }
+
+func TestFaultyDiskCostsTheOthersOneAbandonedEncoding(t *testing.T) {
+	for name, injectFault := range map[string]func(c testCluster, id uint64){
+		"failing": func(c testCluster, id uint64) { c.Nodes[id].Disk.FailOperations(errorfs.OpFileSyncData) },
+		"slow":    stallDisk,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 8, func(t *testing.T, c testCluster) {
+				store, blobs := c.Nodes[1].Store, generateBlobs(0, 5, 1000)
+				writeBlobs := func(blobs [][]byte) {
+					for _, data := range blobs {
+						require.NoError(t, store.Write(t.Context(), 1, newChunks(data), c.Voters, PlacementFragments))
+						time.Sleep(5 * time.Second)
+					}
+				}
+				injectFault(c, 8)
+				writeBlobs(blobs[:3])
+				if name == "failing" {
+					view := View{Voters: c.Voters, SettledStamp: 1}
+					require.NoError(t, store.Ensure(t.Context(), view, []Digest{ComputeDigest(blobs[2])}, GoalLargestCode))
+				}
+				c.expectCodes(2, blobs[0], 3, 4)
+				c.expectCodes(2, blobs[2], 3)
+
+				c.Nodes[8].Disk.SetFault(func(errorfs.Op) error { return nil })
+				time.Sleep(3 * time.Minute)
+				writeBlobs(blobs[3:])
+				c.expectCodes(2, blobs[4], 4)
+			})
+		})
+	}
+}
