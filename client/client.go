@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -36,6 +37,10 @@ type ClientOptions struct {
 	Store Store
 	// Locale is an optional language tag, such as "de-CH". It selects the model of a client without data.
 	Locale string
+	// Attributes, such as an app version, are what the task's eligibility compares.
+	Attributes map[string]string
+	// Now is the clock of deferrals and refreshes. It defaults to time.Now.
+	Now func() time.Time
 }
 
 // Client is one participant in training. It is cheap to create, and safe for concurrent use:
@@ -45,11 +50,15 @@ type Client struct {
 	path     string
 	options  ClientOptions
 	affinity atomic.Pointer[endpoint]
+	// attributeHeader is nil without ClientOptions.Attributes.
+	attributeHeader http.Header
 
 	// mutex is held for a whole call, and guards the fields below.
 	mutex    sync.Mutex
 	state    State
 	lastETag string
+	// answer is the result of the last Ask.
+	answer Answer
 	// base is the base of the last packed model that had one.
 	base *baseModel
 	// lock is nil unless the store is a FileStore.
@@ -71,8 +80,11 @@ type Assignment struct {
 	LastSequence uint64
 	// Sequence is the number of this assignment's one update. The cluster applies at most one update under it.
 	Sequence uint64
-	// NextUploadDelay is positive if a private task would refuse an upload now. It is the time until the client's next round.
+	// Deferral is empty unless the client should neither train nor upload. NextUploadDelay is then the time until its next round.
+	Deferral        api.DeferralReason
 	NextUploadDelay time.Duration
+	// SkipsLocal is set unless the cluster has sampled this round for Update.LocalLoss.
+	SkipsLocal bool
 	// ClientConfig is the operator's current client_config.
 	ClientConfig json.RawMessage
 
@@ -83,7 +95,8 @@ type Assignment struct {
 	// head is the head of the client's group. It is nil if that is the offer, or was not downloaded.
 	head *Model
 	// headEntry is the entry of that head, also if it is the offer.
-	headEntry string
+	headEntry     string
+	metricsTicket string
 }
 
 // checkInMode selects the optional parts of the protocol.
@@ -101,7 +114,13 @@ func (c *Cluster) NewClient(id string, options ClientOptions) (*Client, error) {
 	if options.Token == nil {
 		options.Token = c.token
 	}
+	if options.Now == nil {
+		options.Now = time.Now
+	}
 	client := &Client{cluster: c, path: path, options: options, state: State{ClientID: id, TaskID: c.task.Load().TaskID}}
+	if client.attributeHeader, err = buildAttributeHeader(options.Attributes); err != nil {
+		return nil, err
+	}
 	if options.Store != nil {
 		if err := client.openStore(); err != nil {
 			return nil, errors.Join(err, client.Close())
@@ -144,23 +163,33 @@ func (c *Client) CheckIn(ctx context.Context, signature []float32) (*Assignment,
 	return assignment, err
 }
 
-// checkIn also returns the reply's headers. The caller holds c.mutex.
-func (c *Client) checkIn(ctx context.Context, signature []float32, mode checkInMode) (*Assignment, http.Header, error) {
+// prepareCheckIn resends a pending upload, and returns a check-in without a body. The caller holds c.mutex.
+func (c *Client) prepareCheckIn(ctx context.Context, isDeciding bool) (request, error) {
 	if c.state.Pending != nil {
-		if _, err := c.sendPending(ctx); err != nil {
-			return nil, nil, fmt.Errorf("resume the previous upload: %w", err)
+		if _, err := c.sendPending(ctx, true); err != nil {
+			return request{}, fmt.Errorf("resume the previous upload: %w", err)
 		}
 	}
 	r := c.newRequest(http.MethodPost, c.path+"/checkins")
+	maps.Copy(r.header, c.attributeHeader)
 	r.header.Set(api.HeaderTask, c.state.TaskID)
 	if c.state.Received != "" {
 		r.header.Set(api.HeaderReceived, c.state.Received)
 	}
-	if deployed := c.state.Deployed; mode.isDeciding && deployed != nil && deployed.Entry != "" {
+	if deployed := c.state.Deployed; isDeciding && deployed != nil && deployed.Entry != "" {
 		r.header.Set(api.HeaderIncumbent, deployed.Entry)
 	}
 	if c.options.Locale != "" {
 		r.header.Set(api.HeaderLocale, url.PathEscape(c.options.Locale))
+	}
+	return r, nil
+}
+
+// checkIn also returns the reply's headers. The caller holds c.mutex.
+func (c *Client) checkIn(ctx context.Context, signature []float32, mode checkInMode) (*Assignment, http.Header, error) {
+	r, err := c.prepareCheckIn(ctx, mode.isDeciding)
+	if err != nil {
+		return nil, nil, err
 	}
 	if len(signature) > 0 {
 		var builder tensor.Builder
@@ -169,12 +198,16 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, mode checkInM
 		}
 		r.body = builder.Encode()
 		r.header.Set("Content-Type", binaryContentType)
+		if c.answer.invitation != "" {
+			r.header.Set(api.HeaderInvitation, c.answer.invitation)
+		}
 	}
 	if c.cluster.usesModelURLs {
 		r.header.Set("Prefer", api.PreferMinimal)
 	}
 	assignment, header, err := c.sendCheckIn(ctx, r, mode)
 	if err != nil {
+		c.recordRefusal(err)
 		return nil, nil, err
 	}
 	c.lastETag = assignment.etag
@@ -200,7 +233,9 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, mode checkInM
 	if err := c.cluster.refreshTask(ctx, settingsVersion, request{token: c.options.Token}); err != nil {
 		return nil, nil, fmt.Errorf("refresh client_config: %w", err)
 	}
-	assignment.NextUploadDelay = parseRetryAfter(header.Get(api.HeaderNextUpload))
+	assignment.Deferral, assignment.NextUploadDelay = parseDeferral(header)
+	assignment.SkipsLocal = header.Get(api.HeaderSkipLocal) == api.HeaderTrue
+	assignment.metricsTicket = getOpaqueHeader(header, api.HeaderMetricsTicket, api.MaxInvitationBytes)
 	assignment.Ticket, assignment.ClientConfig = header.Get(api.HeaderTicket), slices.Clone(c.cluster.task.Load().ClientConfig)
 	return assignment, header, nil
 }

@@ -264,7 +264,7 @@ func TestNewClientRefusesForeignAndCorruptState(t *testing.T) {
 	runWithHarness(t, Options{}, func(h *harness) {
 		store := FileStore{filepath.Join(h.TempDir(), "state.json")}
 		for content, expected := range map[string]string{
-			`{"format_version":1,"client_id":"b"}`: `belongs to client "b"`, `{"format_version":4}`: "format version 4", `{"format_`: "corrupt",
+			`{"format_version":1,"client_id":"b"}`: `belongs to client "b"`, `{"format_version":5}`: "format version 5", `{"format_`: "corrupt",
 		} {
 			require.NoError(h, os.WriteFile(store.Path, []byte(content), 0o600))
 			if _, err := h.cluster.NewClient("a", ClientOptions{Store: store}); err == nil || !strings.Contains(err.Error(), expected) {

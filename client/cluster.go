@@ -142,6 +142,7 @@ func (c *Cluster) Close() {
 func (c *Cluster) GetTask() api.Task {
 	schema := *c.task.Load()
 	schema.ClientConfig, schema.Tensors = slices.Clone(schema.ClientConfig), slices.Clone(schema.Tensors)
+	schema.Metrics = slices.Clone(schema.Metrics)
 	for index, t := range schema.Tensors {
 		schema.Tensors[index].Shape, schema.Tensors[index].Aliases = slices.Clone(t.Shape), slices.Clone(t.Aliases)
 	}

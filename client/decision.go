@@ -1,11 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/acfl/acfl/api"
@@ -49,12 +47,12 @@ type candidate struct {
 func (c *Client) CheckInAndDecide(
 	ctx context.Context, signature []float32, computeLoss, evaluate EvaluateFunc,
 ) (*Assignment, Decision, error) {
-	trainer := Trainer{ComputeLoss: computeLoss, Evaluate: evaluate}
-	assignment, err := c.beginRound(ctx, signature, trainer)
+	all, heldOut := c.cluster.newLossCaches(computeLoss, evaluate)
+	assignment, err := c.beginRound(ctx, signature, heldOut, all.evaluate != nil)
 	if err != nil {
 		return nil, Decision{}, err
 	}
-	decision, err := c.decideModel(assignment, trainer, nil)
+	decision, err := c.decideModel(assignment, all, nil)
 	return assignment, decision, err
 }
 
@@ -69,19 +67,19 @@ func (c *Client) GetDeployedModel() Parameters {
 	return c.cluster.cloneUnlessShared(c.state.Deployed.Parameters)
 }
 
-func (c *Client) beginRound(ctx context.Context, signature []float32, trainer Trainer) (*Assignment, error) {
+func (c *Client) beginRound(ctx context.Context, signature []float32, heldOut *lossCache, isDeciding bool) (*Assignment, error) {
 	endCall, err := c.beginCall()
 	if err != nil {
 		return nil, err
 	}
 	defer endCall()
-	return c.checkInAndEvaluate(ctx, signature, trainer.Evaluate, trainer.getLossFunction() != nil)
+	return c.checkInAndEvaluate(ctx, signature, heldOut, isDeciding)
 }
 
 // decideModel applies the device rule, and stores its result. selectPersonal, if not nil, returns a fine-tuned or local
 // model that is better on held-out data than its argument, or nil.
 func (c *Client) decideModel(
-	assignment *Assignment, trainer Trainer, selectPersonal func(shared candidate) (*candidate, error),
+	assignment *Assignment, all *lossCache, selectPersonal func(shared candidate) (*candidate, error),
 ) (Decision, error) {
 	endCall, err := c.beginCall()
 	if err != nil {
@@ -90,9 +88,8 @@ func (c *Client) decideModel(
 	defer endCall()
 	candidates, excess := c.listCandidates(assignment)
 	losses := map[api.ModelSource]float64{}
-	lossCache := lossCache{cluster: c.cluster, evaluate: trainer.getLossFunction()}
 	for _, source := range slices.Sorted(maps.Keys(candidates)) {
-		if losses[source], err = lossCache.computeLoss(candidates[source]); err != nil {
+		if losses[source], err = all.computeLoss(candidates[source].source, candidates[source].parameters); err != nil {
 			return Decision{}, err
 		}
 	}
@@ -101,7 +98,7 @@ func (c *Client) decideModel(
 		personal, err := selectPersonal(candidates[selected])
 		if err == nil && personal != nil {
 			candidates[api.SourcePersonal] = *personal
-			losses[api.SourcePersonal], err = lossCache.computeLoss(*personal)
+			losses[api.SourcePersonal], err = all.computeLoss(personal.source, personal.parameters)
 			selected, nextExcess = api.SelectModel(losses, excess)
 		}
 		if err != nil {
@@ -110,9 +107,11 @@ func (c *Client) decideModel(
 	}
 	best := candidates[selected]
 	reason := fmt.Sprintf("the %s model is the preferred one within 1%% of the lowest loss of %v", best.source, losses)
-	if math.IsNaN(losses[selected]) {
+	if convertIfFinite[float64](losses[selected]) == nil {
 		reason = "no model has a finite loss on the device's data, so the offer is not checked"
 	}
+	// The time stays in memory if the store fails, so that a full disk does not cause a download in every round.
+	c.state.RefreshedAt = c.options.Now().Unix()
 	next := c.state
 	next.Deployed = &DeployedModel{TaskID: next.TaskID, Parameters: best.parameters, Entry: best.entry, Excess: nextExcess}
 	if err := c.saveState(next); err != nil {
@@ -124,7 +123,7 @@ func (c *Client) decideModel(
 
 func (c *Client) listCandidates(assignment *Assignment) (_ map[api.ModelSource]candidate, excess float64) {
 	candidates := map[api.ModelSource]candidate{
-		api.SourceOffer:   {SourceServed, cmp.Or(assignment.original, assignment.Model).Parameters, assignment.Entry},
+		api.SourceOffer:   {SourceServed, assignment.getOffer(), assignment.Entry},
 		api.SourceInitial: {SourceInitial, c.cluster.reference.Parameters, api.InitialEntry},
 	}
 	if assignment.head != nil {
@@ -152,33 +151,4 @@ func (c *Client) selectStoredModel(losses map[api.ModelSource]float64) api.Model
 	next.Deployed = nil
 	c.advanceState(next)
 	return api.SourceInitial
-}
-
-// lossCache evaluates equal models once. Each loss is finite or NaN.
-type lossCache struct {
-	cluster *Cluster
-	// evaluate may be nil, which makes every loss NaN.
-	evaluate EvaluateFunc
-	models   []Parameters
-	losses   []float64
-}
-
-func (l *lossCache) computeLoss(model candidate) (float64, error) {
-	if l.evaluate == nil {
-		return math.NaN(), nil
-	}
-	for index, evaluated := range l.models {
-		if maps.EqualFunc(evaluated, model.parameters, slices.Equal) {
-			return l.losses[index], nil
-		}
-	}
-	loss, err := l.evaluate(l.cluster.cloneUnlessShared(model.parameters))
-	if err != nil {
-		return 0, fmt.Errorf("evaluate the %s model: %w", model.source, err)
-	}
-	if math.IsInf(float64(loss), 0) {
-		loss = float32(math.NaN())
-	}
-	l.models, l.losses = append(l.models, model.parameters), append(l.losses, float64(loss))
-	return float64(loss), nil
 }

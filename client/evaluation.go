@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math"
 	"net/http"
 	"strings"
 
@@ -21,34 +20,31 @@ type EvaluateFunc func(parameters Parameters) (float32, error)
 //
 // The report is best effort: only an error of evaluate, or the end of ctx, fails the call after the check-in.
 func (c *Client) CheckInAndEvaluate(ctx context.Context, signature []float32, evaluate EvaluateFunc) (*Assignment, error) {
-	endCall, err := c.beginCall()
-	if err != nil {
-		return nil, err
-	}
-	defer endCall()
-	return c.checkInAndEvaluate(ctx, signature, evaluate, false)
+	return c.beginRound(ctx, signature, c.cluster.newLossCache(evaluate), false)
 }
 
 func (c *Client) checkInAndEvaluate(
-	ctx context.Context, signature []float32, evaluate EvaluateFunc, isDeciding bool,
+	ctx context.Context, signature []float32, heldOut *lossCache, isDeciding bool,
 ) (*Assignment, error) {
-	mode := checkInMode{isEvaluator: evaluate != nil && len(signature) > 0, isDeciding: isDeciding}
-	assignment, header, err := c.checkIn(ctx, signature, mode)
+	// Without a deferral, an empty signature means that the device has no data.
+	isEvaluator := heldOut.evaluate != nil && (len(signature) > 0 || c.answer.Deferral != "")
+	assignment, header, err := c.checkIn(ctx, signature, checkInMode{isEvaluator, isDeciding})
 	if err != nil {
 		return nil, err
 	}
-	if assignment.evaluate = evaluate; evaluate == nil || header.Get(api.HeaderEvaluationTicket) == "" {
+	if assignment.evaluate = heldOut.evaluate; heldOut.evaluate == nil || header.Get(api.HeaderEvaluationTicket) == "" {
 		return assignment, nil
 	}
-	if err := c.reportLosses(ctx, assignment, header, evaluate); err != nil {
+	if err := c.reportLosses(ctx, assignment, header, heldOut); err != nil {
 		return nil, err
 	}
 	return assignment, nil
 }
 
-func (c *Client) reportLosses(ctx context.Context, assignment *Assignment, header http.Header, evaluate EvaluateFunc) (err error) {
+func (c *Client) reportLosses(ctx context.Context, assignment *Assignment, header http.Header, heldOut *lossCache) error {
 	report := api.EvaluationReport{Ticket: header.Get(api.HeaderEvaluationTicket), Losses: []*float64{}}
-	if report.ServedLoss, err = c.computeFiniteLoss(evaluate, assignment.Parameters); report.ServedLoss == nil {
+	loss, err := heldOut.computeLoss(SourceServed, assignment.getOffer())
+	if report.ServedLoss = convertIfFinite[float64](loss); err != nil || report.ServedLoss == nil {
 		return err
 	}
 	for path := range strings.FieldsSeq(header.Get(api.HeaderEvaluationURLs)) {
@@ -56,33 +52,18 @@ func (c *Client) reportLosses(ctx context.Context, assignment *Assignment, heade
 		if err != nil {
 			return ctx.Err()
 		}
-		loss, err := c.computeFiniteLoss(evaluate, model.Parameters)
-		if err != nil {
+		if loss, err = heldOut.computeUncachedLoss("candidate", model.Parameters); err != nil {
 			return err
 		}
-		report.Losses = append(report.Losses, loss)
+		report.Losses = append(report.Losses, convertIfFinite[float64](loss))
 	}
 	r := c.newRequest(http.MethodPost, c.path+"/evaluations")
 	r.header.Set("Content-Type", jsonContentType)
-	if r.body, err = json.Marshal(report); err != nil {
-		return err
-	}
+	r.body, _ = json.Marshal(report) // Every loss is finite.
 	if c.cluster.sender.send(ctx, r) != nil {
 		return ctx.Err()
 	}
 	return nil
-}
-
-// computeFiniteLoss returns nil for a loss that is not finite.
-func (c *Client) computeFiniteLoss(evaluate EvaluateFunc, parameters Parameters) (*float64, error) {
-	loss, err := evaluate(c.cluster.cloneUnlessShared(parameters))
-	if err != nil {
-		return nil, fmt.Errorf("evaluate: %w", err)
-	}
-	if math.IsNaN(float64(loss)) || math.IsInf(float64(loss), 0) {
-		return nil, nil
-	}
-	return new(float64(loss)), nil
 }
 
 // getNamedModel returns the shared model at a path that a check-in of group named.

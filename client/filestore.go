@@ -29,7 +29,7 @@ type FileStore struct {
 }
 
 const (
-	stateFormatVersion = 3
+	stateFormatVersion = 4
 	// reserveBytes exceeds the disk space of a state file without a pending upload.
 	reserveBytes = 16 << 10
 	modelSuffix  = ".model"

@@ -38,6 +38,8 @@ type statusError struct {
 	status     int
 	retryAfter time.Duration
 	cause      error
+	// uploadOffset is the value of api.HeaderUploadOffset.
+	uploadOffset string
 	// isTruncatedInTransit is set if the node received only a part of a complete request.
 	isTruncatedInTransit bool
 }
@@ -68,6 +70,8 @@ func classifyFailure(err error) failureClass {
 		return failureClass{isPermanent: isLocal, isMisconfigured: isUntrusted || errors.Is(err, http.ErrSchemeMismatch), downTime: minDownTime}
 	}
 	switch {
+	case convertRefusal(err).Deferral != "":
+		return failureClass{isPermanent: true}
 	case reply.status == http.StatusTooManyRequests, reply.status == http.StatusRequestTimeout,
 		HasCode(err, api.CodeOverloaded), reply.isTruncatedInTransit:
 		return failureClass{retryAfter: reply.retryAfter}
@@ -96,7 +100,10 @@ func isDefiniteRefusal(err error) bool {
 	if !isProblem {
 		return reply.status == http.StatusRequestEntityTooLarge
 	}
-	return !slices.Contains([]api.Code{api.CodeUnauthenticated, api.CodeForbidden, api.CodeNotFound, api.CodeMethodNotAllowed, api.CodeTaskNotFound}, problem.Code)
+	return !slices.Contains([]api.Code{
+		api.CodeUnauthenticated, api.CodeForbidden, api.CodeNotFound, api.CodeMethodNotAllowed, api.CodeTaskNotFound,
+		api.CodeRateLimited, api.CodeOverloaded, api.CodeOffsetMismatch,
+	}, problem.Code)
 }
 
 // isTransientProxyReply reports whether err is a reply without a problem document, other than a definite refusal.
@@ -108,6 +115,7 @@ func isTransientProxyReply(err error) bool {
 
 func readStatusError(reply *http.Response, requestBody []byte) error {
 	result := &statusError{status: reply.StatusCode, retryAfter: parseRetryAfter(reply.Header.Get("Retry-After"))}
+	result.uploadOffset = reply.Header.Get(api.HeaderUploadOffset)
 	body, _ := io.ReadAll(io.LimitReader(reply.Body, maxProblemBytes)) // The status suffices if the body is cut off.
 	var problem api.Problem
 	// A gateway can send problem documents too, so only a code of the API identifies a node's.

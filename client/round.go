@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,8 +14,8 @@ import (
 
 // Trainer is the application's model and data, for RunRound.
 type Trainer struct {
-	// ComputeGradient returns the mean loss gradient over the training data at reference,
-	// which it owns unless Options.ShareModels is set.
+	// ComputeGradient returns the mean loss gradient over the training data at reference, which it owns unless
+	// Options.ShareModels is set. It returns nil if the device has no training data.
 	ComputeGradient func(reference Parameters) (Parameters, error)
 	// Train changes parameters in place, and returns the number of examples that it used.
 	Train func(parameters Parameters, clientConfig json.RawMessage) (exampleCount int, err error)
@@ -22,121 +23,206 @@ type Trainer struct {
 	// It defaults to Evaluate. Without either, a round deploys the offer unchecked.
 	ComputeLoss EvaluateFunc
 	// Evaluate, if set, returns the loss on data that Train does not use. It selects the cluster's releases,
-	// and makes the fine-tuned model and LocalModel candidates for Round.Best.
+	// and makes the fine-tuned and the local model candidates for Round.Best.
 	Evaluate EvaluateFunc
-	// LocalModel, if set, is a model that was trained on this client's data alone.
+	// LocalModel, if set, is a model that was trained on this client's data alone. Only sampled rounds use it.
 	// The operator sees the share of each group's clients for which it beats the served model.
 	LocalModel Parameters
-}
-
-// getLossFunction returns the function of the device rule, or nil.
-func (t Trainer) getLossFunction() EvaluateFunc {
-	if t.ComputeLoss == nil {
-		return t.Evaluate
-	}
-	return t.ComputeLoss
+	// TrainLocal, if set, replaces LocalModel: a sampled round calls it with the initial model. It can be Train.
+	TrainLocal func(parameters Parameters, clientConfig json.RawMessage) (exampleCount int, err error)
+	// ComputeMetrics, if set, measures the deployed model in a sampled round of a task that declares metrics.
+	ComputeMetrics MetricsFunc
 }
 
 // Round is the result of RunRound.
 type Round struct {
+	// Assignment has the Deferral and the NextUploadDelay of a deferred round. If that round has requested no model,
+	// its Parameters are the deployed model.
 	Assignment *Assignment
-	// Receipt is zero if the round skipped its upload because of Assignment.NextUploadDelay.
+	// Receipt is zero if the round was deferred, or the device has no training data.
 	Receipt api.Receipt
 	Decision
+	// MetricsError is the error of Trainer.ComputeMetrics, or the refusal of its result.
+	MetricsError error
 }
 
-// RunRound computes the signature, checks in, evaluates, trains, decides which model to deploy, and uploads.
+// roundRunner is one call of RunRound.
+type roundRunner struct {
+	*Client
+	trainer      Trainer
+	answer       Answer
+	all, heldOut *lossCache
+}
+
+// RunRound asks whether to train. If it is invited, it computes the signature, checks in, evaluates, trains, decides
+// which model to deploy, and uploads. If it is deferred, it at most refreshes the deployed model.
 // If only the upload fails, it returns the round together with the error.
 func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) {
 	if trainer.ComputeGradient == nil || trainer.Train == nil {
 		return nil, errors.New("the trainer requires ComputeGradient and Train")
 	}
-	settingsVersion := c.cluster.task.Load().SettingsVersion
-	signature, evaluate, err := c.prepareCheckIn(trainer)
-	// An outdated client_config can cause the failure, and only a check-in would replace it.
-	if err != nil && c.cluster.refreshTask(ctx, settingsVersion+1, request{token: c.options.Token, isSinglePass: true}) == nil &&
-		c.cluster.task.Load().SettingsVersion > settingsVersion {
-		signature, evaluate, err = c.prepareCheckIn(trainer)
-	}
-	if err != nil {
+	r := roundRunner{Client: c, trainer: trainer}
+	r.all, r.heldOut = c.cluster.newLossCaches(trainer.ComputeLoss, trainer.Evaluate)
+	var err error
+	if r.answer, err = c.ask(ctx, r.heldOut); err != nil {
 		return nil, err
 	}
-	trainer.Evaluate = evaluate
-	assignment, err := c.beginRound(ctx, signature, trainer)
-	if err != nil {
-		return nil, err
+	if r.answer.Deferral != "" && !r.answer.IsRefreshRequired {
+		return c.buildDeferredRound(r.answer), nil
 	}
-	update := Update{Trained: assignment.TrainingParameters.Clone(), Signature: signature}
-	if update.ExampleCount, err = trainer.Train(update.Trained, slices.Clone(assignment.ClientConfig)); err != nil {
-		return nil, fmt.Errorf("train: %w", err)
+	round, err := r.runSteps(ctx)
+	if refusal := convertRefusal(err); round == nil && refusal.Deferral != "" {
+		refusal.Group = r.answer.Group
+		return c.buildDeferredRound(refusal), nil
 	}
-	// A round that skips its upload must not select a diverged model either.
-	if err := c.cluster.validateParameters(update.Trained); err != nil {
-		return nil, fmt.Errorf("train: %w", err)
-	}
-	// The application's model can keep the slices that it has trained, and Evaluate can overwrite that model.
-	update.Trained = update.Trained.Clone()
-	round := &Round{Assignment: assignment}
-	round.Decision, err = c.decideModel(assignment, trainer, func(shared candidate) (*candidate, error) {
-		return c.cluster.selectPersonalModel(assignment, trainer, shared, &update)
-	})
-	if err != nil {
-		return nil, err
-	}
-	if assignment.NextUploadDelay == 0 {
-		round.Receipt, err = c.Upload(ctx, assignment, update)
+	if r.answer.metricsTicket != "" {
+		if metricsErr := c.reportOutcome(ctx, r.answer.metricsTicket, trainer.ComputeMetrics, err); round != nil {
+			round.MetricsError = metricsErr
+		}
 	}
 	return round, err
 }
 
-// prepareCheckIn returns the signature, and trainer.Evaluate unless the device has no held-out data.
-func (c *Client) prepareCheckIn(trainer Trainer) ([]float32, EvaluateFunc, error) {
-	gradient, err := trainer.ComputeGradient(c.cluster.GetReference().Parameters)
-	if err != nil {
-		return nil, nil, fmt.Errorf("compute gradient: %w", err)
+// buildDeferredRound returns the result of a round that has received no model.
+func (c *Client) buildDeferredRound(answer Answer) *Round {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	deployed := candidate{SourceInitial, c.cluster.reference.Parameters, api.InitialEntry}
+	if model := c.state.Deployed; model != nil {
+		deployed = candidate{SourceIncumbent, model.Parameters, model.Entry}
 	}
-	signature, err := c.cluster.ComputeSignature(gradient)
-	if err != nil || trainer.Evaluate == nil {
-		return signature, nil, err
+	model := c.cluster.copyUnlessShared(&Model{Parameters: deployed.parameters, Frozen: c.cluster.reference.Frozen})
+	return &Round{
+		Assignment: &Assignment{
+			GroupModel: GroupModel{model, answer.Group, c.state.VersionFloor}, Entry: deployed.entry,
+			TrainingParameters: c.cluster.cloneUnlessShared(deployed.parameters),
+			Deferral:           answer.Deferral, NextUploadDelay: answer.NextUploadDelay,
+			ClientConfig: slices.Clone(c.cluster.task.Load().ClientConfig),
+		},
+		Decision: Decision{
+			Best: c.cluster.cloneUnlessShared(deployed.parameters), BestSource: deployed.source,
+			Reason: fmt.Sprintf("the round was deferred for the reason %q, so the deployed model stays", answer.Deferral),
+		},
 	}
-	loss, err := trainer.Evaluate(c.cluster.GetReference().Parameters)
+}
+
+// runSteps runs a round that is invited or must refresh. Each of its errors wraps a stepError.
+func (r *roundRunner) runSteps(ctx context.Context) (*Round, error) {
+	settingsVersion := r.cluster.task.Load().SettingsVersion
+	signature, isEvaluator, err := r.inspectData()
+	// An outdated client_config can cause the failure, and only a check-in would replace it.
+	if err != nil && r.cluster.refreshTask(ctx, settingsVersion+1, request{token: r.options.Token, isSinglePass: true}) == nil &&
+		r.cluster.task.Load().SettingsVersion > settingsVersion {
+		signature, isEvaluator, err = r.inspectData()
+	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("evaluate the reference model: %w", err)
+		return nil, attributeError(err, api.FailureSignature)
 	}
 	// The cluster delays its releases for the reports of the clients that offer to evaluate.
-	if math.IsNaN(float64(loss)) {
-		return signature, nil, nil
+	if !isEvaluator {
+		r.heldOut.evaluate = nil
 	}
-	return signature, trainer.Evaluate, nil
+	assignment, err := r.beginRound(ctx, signature, r.heldOut, r.all.evaluate != nil)
+	if err != nil {
+		return nil, attributeError(err, api.FailureDownload)
+	}
+	r.answer.metricsTicket = assignment.metricsTicket
+	if r.answer.Deferral != "" {
+		assignment.Deferral, assignment.NextUploadDelay = r.answer.Deferral, r.answer.NextUploadDelay
+	}
+	round := &Round{Assignment: assignment}
+	if signature == nil || assignment.Deferral != "" {
+		if round.Decision, err = r.decideModel(assignment, r.all, nil); err != nil {
+			return nil, attributeError(err, api.FailureStorage)
+		}
+		return round, nil
+	}
+	update := Update{Signature: signature}
+	if update.Trained, update.ExampleCount, err = r.trainModel(assignment); err != nil {
+		return nil, attributeError(fmt.Errorf("train: %w", err), api.FailureTraining)
+	}
+	round.Decision, err = r.decideModel(assignment, r.all, func(shared candidate) (*candidate, error) {
+		return r.selectPersonalModel(assignment, shared, &update)
+	})
+	if err != nil {
+		return nil, attributeError(err, api.FailureStorage)
+	}
+	round.Receipt, err = r.Upload(ctx, assignment, update)
+	return round, attributeError(err, api.FailureUpload)
+}
+
+// inspectData returns the signature of an invited device that has training data, and whether it has held-out data.
+func (r *roundRunner) inspectData() (signature []float32, hasHeldOutData bool, err error) {
+	if r.answer.Deferral == "" {
+		gradient, err := r.trainer.ComputeGradient(r.cluster.GetReference().Parameters)
+		if err != nil {
+			return nil, false, fmt.Errorf("compute gradient: %w", err)
+		}
+		if gradient != nil {
+			if signature, err = r.cluster.ComputeSignature(gradient); err != nil {
+				return nil, false, err
+			}
+		}
+	}
+	hasHeldOutData, err = r.heldOut.hasExamples()
+	return signature, hasHeldOutData, err
+}
+
+func (r *roundRunner) trainModel(assignment *Assignment) (_ Parameters, exampleCount int, err error) {
+	trained := assignment.TrainingParameters.Clone()
+	if exampleCount, err = r.trainer.Train(trained, slices.Clone(assignment.ClientConfig)); err != nil {
+		return nil, 0, err
+	}
+	// The application's model can keep the slices that it has trained, and Evaluate can overwrite that model.
+	return trained.Clone(), exampleCount, r.cluster.validateParameters(trained)
+}
+
+// getLocalModel returns nil if the round has no local baseline.
+func (r *roundRunner) getLocalModel(assignment *Assignment) (Parameters, error) {
+	if assignment.SkipsLocal {
+		return nil, nil
+	}
+	local := r.trainer.LocalModel
+	if r.trainer.TrainLocal != nil {
+		local = r.cluster.reference.Parameters.Clone()
+		if _, err := r.trainer.TrainLocal(local, slices.Clone(assignment.ClientConfig)); err != nil {
+			return nil, attributeError(fmt.Errorf("train the local model: %w", err), api.FailureTraining)
+		}
+	}
+	// A diverged or malformed local model is no candidate, and must not stop the rounds.
+	if isValid := r.cluster.validateParameters(local) == nil; !isValid {
+		return nil, nil
+	}
+	return local.Clone(), nil
 }
 
 // selectPersonalModel returns the fine-tuned or the local model if its held-out loss is below that of shared, and
 // otherwise nil. It puts the finite held-out losses into update.
-func (c *Cluster) selectPersonalModel(
-	assignment *Assignment, trainer Trainer, shared candidate, update *Update,
-) (best *candidate, _ error) {
-	heldOut := lossCache{cluster: c, evaluate: trainer.Evaluate}
-	servedLoss, err := heldOut.computeLoss(candidate{source: SourceServed, parameters: assignment.Parameters})
+func (r *roundRunner) selectPersonalModel(assignment *Assignment, shared candidate, update *Update) (best *candidate, _ error) {
+	if r.heldOut.evaluate == nil {
+		return nil, nil
+	}
+	servedLoss, err := r.heldOut.computeLoss(SourceServed, assignment.getOffer())
 	if err != nil {
 		return nil, err
-	} else if !math.IsNaN(servedLoss) {
-		update.ServedLoss = new(float32(servedLoss))
 	}
+	update.ServedLoss = convertIfFinite[float32](servedLoss)
 	candidates := []candidate{shared, {SourceFineTuned, update.Trained, assignment.headEntry}}
-	// A diverged or malformed LocalModel is no candidate, and must not stop the rounds.
-	if trainer.LocalModel != nil && c.validateParameters(trainer.LocalModel) == nil {
-		candidates = append(candidates, candidate{source: SourceLocal, parameters: trainer.LocalModel.Clone()})
+	if local, err := r.getLocalModel(assignment); err != nil {
+		return nil, err
+	} else if local != nil {
+		candidates = append(candidates, candidate{source: SourceLocal, parameters: local})
 	}
 	lowestLoss := math.Inf(1)
 	for _, model := range candidates {
-		loss, err := heldOut.computeLoss(model)
+		loss, err := r.heldOut.computeLoss(model.source, model.parameters)
 		if err != nil {
 			return nil, err
 		}
-		if model.source == SourceLocal && !math.IsNaN(loss) {
-			update.LocalLoss = new(float32(loss))
+		if model.source == SourceLocal {
+			update.LocalLoss = convertIfFinite[float32](loss)
 		}
-		if loss < lowestLoss {
+		if loss < lowestLoss && !math.IsInf(loss, 0) {
 			best, lowestLoss = &model, loss
 		}
 	}
@@ -145,3 +231,6 @@ func (c *Cluster) selectPersonalModel(
 	}
 	return best, nil
 }
+
+// getOffer returns the served model as the cluster sent it, which must not be modified.
+func (a *Assignment) getOffer() Parameters { return cmp.Or(a.original, a.Model).Parameters }

@@ -35,6 +35,9 @@ type request struct {
 	header       http.Header
 	body         []byte
 	token        TokenFunc
+	// upload is nil unless the request is a resumable PUT. bodyOffset is the first byte of body that is sent.
+	upload     *uploadProgress
+	bodyOffset int
 	// affinity, if set, holds the node that the caller used last, and receives the one that answers.
 	affinity *atomic.Pointer[endpoint]
 	// isURLVerified is set if the endpoints have served the task, so that a wrong URL cannot explain a failure.
@@ -43,6 +46,8 @@ type request struct {
 	minAttemptTimeout time.Duration
 	// isSinglePass limits the request to one attempt for each endpoint.
 	isSinglePass bool
+	// isSingleAttempt limits it to one attempt.
+	isSingleAttempt bool
 	// readReply is optional. Its error fails the attempt, which is then repeated.
 	readReply replyReader
 }
@@ -96,7 +101,7 @@ func (s *sender) send(ctx context.Context, r request) error {
 	var excluded []*endpoint
 	for attemptIndex := 0; ; attemptIndex++ {
 		node := s.pool.acquireEndpoint(r.affinity.Swap(nil), excluded...)
-		err := s.sendWatched(ctx, node, r, firstProbeDelay)
+		err := s.sendAttempt(ctx, node, r, firstProbeDelay)
 		if err == nil {
 			s.pool.releaseEndpoint(node, true, 0)
 			r.affinity.Store(node)
@@ -114,7 +119,7 @@ func (s *sender) send(ctx context.Context, r request) error {
 		if r.isSinglePass {
 			excluded = append(excluded, node)
 		}
-		if len(excluded) == len(s.pool.endpoints) {
+		if r.isSingleAttempt || len(excluded) == len(s.pool.endpoints) {
 			return fmt.Errorf("%s %s: %w", r.method, r.path, err)
 		}
 		if s.options.OnRetry != nil {
@@ -122,6 +127,9 @@ func (s *sender) send(ctx context.Context, r request) error {
 		}
 		if errors.Is(err, errNodeNotReady) {
 			firstProbeDelay *= 2
+		}
+		if r.upload != nil && r.upload.restartsTimeout {
+			deadline, attemptIndex, r.upload.restartsTimeout = time.Now().Add(s.options.RetryTimeout), 0, false
 		}
 		var delay time.Duration
 		if failure.downTime == 0 || !s.pool.shouldFailOver(node) {
@@ -141,7 +149,15 @@ func (s *sender) send(ctx context.Context, r request) error {
 	}
 }
 
-// sendWatched makes one attempt, and abandons it if the node turns out to be down while another is up.
+func (s *sender) sendAttempt(ctx context.Context, node *endpoint, r request, firstProbeDelay time.Duration) error {
+	send := func(r request) error { return s.sendWatched(ctx, node, r, firstProbeDelay) }
+	if r.upload == nil {
+		return send(r)
+	}
+	return r.upload.sendRemainder(r, send)
+}
+
+// sendWatched sends r once, and abandons it if the node turns out to be down while another is up.
 // The caller raises firstProbeDelay with each abandoned attempt, so that a link too slow for the probes still completes one.
 func (s *sender) sendWatched(ctx context.Context, node *endpoint, r request, firstProbeDelay time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -152,12 +168,12 @@ func (s *sender) sendWatched(ctx context.Context, node *endpoint, r request, fir
 	if err != nil {
 		return err
 	}
-	if len(r.body) > 0 {
+	if content := r.body[r.bodyOffset:]; len(content) > 0 {
 		outgoing.GetBody = func() (io.ReadCloser, error) {
-			return progressReader{io.NopCloser(bytes.NewReader(r.body)), watchdog.recordSent}, nil
+			return progressReader{io.NopCloser(bytes.NewReader(content)), watchdog.recordSent}, nil
 		}
 		outgoing.Body, _ = outgoing.GetBody()
-		outgoing.ContentLength = int64(len(r.body))
+		outgoing.ContentLength = int64(len(content))
 	}
 	if readReply := r.readReply; readReply != nil {
 		r.readReply = func(reply *http.Response) error {

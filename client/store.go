@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/gofrs/flock"
+
+	"github.com/acfl/acfl/api"
 )
 
 // State is what a Client keeps across restarts. Losing it costs at most the pending upload, the deployed model and
@@ -17,6 +19,10 @@ type State struct {
 	VersionFloor uint64 `json:"version_floor"`
 	// Received is the last token of api.HeaderReceived.
 	Received string `json:"received,omitempty"`
+	// AskAfter is the Unix time before which a round sends no request.
+	AskAfter int64 `json:"ask_after,omitempty"`
+	// RefreshedAt is the Unix time of the last decision on an offer.
+	RefreshedAt int64 `json:"refreshed_at,omitempty"`
 	// Pending is the outbox: the upload numbered LastSequence, until its outcome is known.
 	Pending *PendingUpload `json:"pending,omitempty"`
 	// Deployed is the model that the last round returned. Nil stands for the task's initial model.
@@ -71,13 +77,14 @@ func (c *Client) openStore() (err error) {
 	case stored.TaskID == c.state.TaskID:
 		// Versions and tickets of another task mean nothing in this one.
 		c.state.VersionFloor, c.state.Received, c.state.Pending = stored.VersionFloor, stored.Received, stored.Pending
+		c.state.AskAfter = stored.AskAfter
 	}
 	c.state.LastSequence = stored.LastSequence
 	if model := stored.Deployed; model != nil && model.TaskID == c.state.TaskID {
 		if err := c.cluster.validateParameters(model.Parameters); err != nil {
 			return fmt.Errorf("load client state: deployed model: %s", err.Error())
 		}
-		c.state.Deployed = model
+		c.state.Deployed, c.state.RefreshedAt = model, stored.RefreshedAt
 	}
 	return nil
 }
@@ -86,7 +93,7 @@ func (c *Client) openStore() (err error) {
 func (c *Client) saveState(next State) error {
 	if c.options.Store != nil {
 		if err := c.options.Store.SaveState(next); err != nil {
-			return fmt.Errorf("save client state: %w", err)
+			return stepError{fmt.Errorf("save client state: %w", err), api.FailureStorage}
 		}
 	}
 	c.state = next

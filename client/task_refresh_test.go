@@ -52,7 +52,12 @@ func TestFailingRoundsShareTaskRefresh(t *testing.T) {
 					return json.NewEncoder(w).Encode(schema)
 				}
 			}
-			h.setFault("", -1, delayFault(handle))
+			h.setFault("", -1, func(w http.ResponseWriter, r *http.Request) error {
+				if r.Header.Get(api.HeaderAsk) != "" {
+					return h.serve(w, r)
+				}
+				return delayFault(handle)(w, r)
+			})
 			var rounds sync.WaitGroup
 			for range 10 {
 				rounds.Go(func() { h.runFailingRound(h.Context()) })

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -54,13 +55,14 @@ func (c *Client) Upload(ctx context.Context, assignment *Assignment, update Upda
 		return api.Receipt{}, err
 	}
 	defer endCall()
+	isRepeated := c.state.Pending != nil
 	if err := c.fillOutbox(sequence, &PendingUpload{assignment.Ticket, uint32(update.ExampleCount), body}); err != nil {
 		return api.Receipt{}, err
 	}
-	receipt, err := c.sendPending(ctx)
+	receipt, err := c.sendPending(ctx, isRepeated)
 	if err == nil && receipt.IsEvaluationRequested && assignment.evaluate != nil {
 		// The update is acknowledged, so no failure of the evaluation may hide its receipt.
-		_, _ = c.checkInAndEvaluate(ctx, update.Signature, assignment.evaluate, false)
+		_, _ = c.checkInAndEvaluate(ctx, update.Signature, c.cluster.newLossCache(assignment.evaluate), false)
 	}
 	return receipt, err
 }
@@ -91,16 +93,17 @@ func (c *Client) Resume(ctx context.Context) (*api.Receipt, error) {
 	if c.state.Pending == nil {
 		return nil, nil
 	}
-	receipt, err := c.sendPending(ctx)
+	receipt, err := c.sendPending(ctx, true)
 	if err != nil {
 		return nil, err
 	}
 	return &receipt, nil
 }
 
-// sendPending empties the outbox once it has a receipt or a definite refusal.
-func (c *Client) sendPending(ctx context.Context) (api.Receipt, error) {
-	receipt, err := c.putUpdate(ctx, c.state.LastSequence, c.state.Pending)
+// sendPending empties the outbox once it has a receipt or a definite refusal. isResumed is set if an earlier call
+// may have sent a part of the body.
+func (c *Client) sendPending(ctx context.Context, isResumed bool) (api.Receipt, error) {
+	receipt, err := c.putUpdate(ctx, isResumed)
 	if err != nil && !isDefiniteRefusal(err) {
 		return api.Receipt{}, fmt.Errorf("%w: %w", ErrUploadPending, err)
 	}
@@ -113,9 +116,13 @@ func (c *Client) sendPending(ctx context.Context) (api.Receipt, error) {
 	return receipt, err
 }
 
-func (c *Client) putUpdate(ctx context.Context, sequence uint64, upload *PendingUpload) (receipt api.Receipt, err error) {
-	r := c.newRequest(http.MethodPut, c.path+"/updates/"+strconv.FormatUint(sequence, 10))
-	r.body = upload.Body
+func (c *Client) putUpdate(ctx context.Context, isResumed bool) (receipt api.Receipt, err error) {
+	sequence, upload := c.state.LastSequence, c.state.Pending
+	path := fmt.Sprintf("%s/updates/%d?%s=%x", c.path, sequence, api.DigestParameter, sha256.Sum256(upload.Body))
+	r := c.newRequest(http.MethodPut, path)
+	if r.body, r.upload = upload.Body, (&uploadProgress{restartsTimeout: true}); isResumed {
+		r.upload.offset = len(r.body)
+	}
 	r.header.Set("Content-Type", binaryContentType)
 	r.header.Set(api.HeaderTicket, upload.Ticket)
 	r.header.Set(api.HeaderExampleCount, strconv.FormatUint(uint64(upload.ExampleCount), 10))

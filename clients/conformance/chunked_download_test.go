@@ -18,7 +18,7 @@ func checkCutAtEndOfBody(t *testing.T, d *device) {
 	var isCut atomic.Bool
 	var refusalCount atomic.Int64
 	d.usesModelURLs = true
-	d.injectPersistentFault(http.MethodGet, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+	d.injectPersistentFault(kindDownload, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		// This ends the retries before their timeout.
 		if refusalCount.Load() == maxRefusalCount {
 			r.Header.Del("Range")

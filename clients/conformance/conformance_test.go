@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/acfl/acfl/internal/testutil/javatest"
@@ -81,6 +82,28 @@ var suites = map[string]struct {
 		"corrected_config": checkCorrectedConfig,
 		"offline_failure":  checkLearnerFailureWhileOffline,
 	}},
+	"pacing": {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{
+		"invitation":    checkInvitation,
+		"daily_refresh": checkDailyRefresh,
+		"early_refresh": checkEarlyRefresh,
+		"late_deferral": checkLateDeferral,
+		"quota":         checkQuota,
+		"capacity":      checkCapacity,
+		"eligibility":   checkEligibility,
+	}},
+	"sampling": {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{
+		"metrics":          checkMetrics,
+		"failure_reports":  checkFailureReports,
+		"local_baseline":   checkLocalBaseline,
+		"no_training_data": checkRoundWithoutTrainingData,
+		"pending_upload":   checkSignatureOnlyWithUpload,
+	}},
+	"resumable": {nodeCount: 1, rowCount: 4096, scenarios: map[string]scenario{
+		"interrupted":        checkResumedUpload,
+		"restart":            checkResumptionAfterRestart,
+		"slow_progress":      checkProgressRestartsTimeout,
+		"refused_resumption": checkRefusedResumption,
+	}},
 	"open_trial":  {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"evaluation": checkEvaluation}},
 	"two_tasks":   {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"new_base_model": checkNewBaseModel}},
 	"three_nodes": {nodeCount: 3, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"leader_loss": checkLeaderLoss}},
@@ -116,6 +139,9 @@ func TestClients(t *testing.T) {
 					t.Run(scenarioName+"/"+language, func(t *testing.T) {
 						if command == nil {
 							t.Skipf("%s is not installed", language)
+						}
+						if language != "go" && slices.Contains([]string{"pacing", "sampling", "resumable"}, suiteName) {
+							t.Skipf("the %s client does not implement this part of the protocol yet", language)
 						}
 						if !suite.isSequential {
 							t.Parallel()

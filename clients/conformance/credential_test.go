@@ -21,7 +21,7 @@ func checkTokenProtection(t *testing.T, d *device) {
 	}
 	d.checkIn()
 
-	d.injectFaults(http.MethodPut, addHeader("Retry-After", "3600", addHeader("Location", unencryptedURL, sendText(http.StatusTemporaryRedirect, ""))))
+	d.injectFaults(kindUpload, addHeader("Retry-After", "3600", addHeader("Location", unencryptedURL, sendText(http.StatusTemporaryRedirect, ""))))
 	d.requireError(upload, "")
 	d.requireReceipt(resume, 1)
 }
@@ -30,7 +30,7 @@ func checkTokenProtection(t *testing.T, d *device) {
 func checkUntrustedCertificate(_ *testing.T, d *device) {
 	d.caFile, d.retryTimeout = d.cluster.CredentialFiles.CAFile, time.Hour
 	d.requireError("check_in", "certificate")
-	d.requireMaxAttemptCount(http.MethodGet, 0)
+	d.requireMaxAttemptCount(kindDownload, 0)
 
 	// One endpoint with a trusted certificate suffices.
 	d.killDriver()

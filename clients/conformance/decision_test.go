@@ -36,7 +36,7 @@ func (g registry) sendModel(w http.ResponseWriter, offset string) {
 
 // offerModel applies to the following check-ins. headers has alternating names and values.
 func (g registry) offerModel(offset string, headers ...string) {
-	g.injectPersistentFault(http.MethodPost, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+	g.injectPersistentFault(kindCheckIn, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		for _, name := range []string{api.HeaderEvaluate, api.HeaderDecide, api.HeaderIncumbent, api.HeaderReceived} {
 			r.Header.Del(name)
 		}
@@ -53,10 +53,10 @@ func (g registry) offerModel(offset string, headers ...string) {
 		g.sendModel(w, offset)
 	})
 	// No update reaches the cluster, whose own model is constant.
-	g.injectPersistentFault(http.MethodPut, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+	g.injectPersistentFault(kindUpload, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 		fmt.Fprintf(w, `{"sequence":%s,"group":1,"epoch":1,"index":1,"balance":1,"duplicate":false}`, path.Base(r.URL.Path))
 	})
-	g.injectPersistentFault(http.MethodGet, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+	g.injectPersistentFault(kindDownload, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if _, offset, found := strings.Cut(r.URL.Path, api.ModelsPath+"offset"); found {
 			g.sendModel(w, offset)
 		} else {
@@ -91,14 +91,14 @@ func (g registry) requireModel(command, format string, expectedOffset float64) {
 func (g registry) requireModelAfterRestart(expectedOffset float64) {
 	g.t.Helper()
 	g.killDriver()
-	g.injectPersistentFault(http.MethodGet, closeConnection)
-	g.injectPersistentFault(http.MethodPost, closeConnection)
+	g.injectPersistentFault(kindDownload, closeConnection)
+	g.injectPersistentFault(kindCheckIn, closeConnection)
 	g.requireModel("deployed", "deployed %g", expectedOffset)
 }
 
 func (g registry) requireCheckInHeader(name, expected string) {
 	g.t.Helper()
-	actual := g.listAttempts(http.MethodPost)[0].Header.Get(name)
+	actual := g.listAttempts(kindCheckIn)[0].Header.Get(name)
 	require.True(g.t, actual == expected, "the check-in has %s %q, expected %q", name, actual, expected)
 }
 

@@ -8,11 +8,11 @@ import (
 	"encoding/pem"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -154,23 +154,27 @@ func (d *device) checkIn() (version uint64, magnitudeSum float64) {
 }
 
 // requireIdenticalUploads requires at least minCount attempts, with the same sequence number, ticket and body.
+// A resumed one has the remainder of that body.
 func (d *device) requireIdenticalUploads(minCount int) []attempt {
 	d.t.Helper()
-	attempts := d.listAttempts(http.MethodPut)
+	attempts := d.listAttempts(kindUpload)
 	if len(attempts) < minCount {
 		d.t.Fatalf("the client made %d attempts, expected at least %d", len(attempts), minCount)
 	}
 	for index, a := range attempts {
-		if first := attempts[0]; a.URL.Path != first.URL.Path || a.Header.Get(api.HeaderTicket) != first.Header.Get(api.HeaderTicket) || !bytes.Equal(a.body, first.body) {
+		first := attempts[0]
+		offset, _ := strconv.Atoi(a.Header.Get(api.HeaderUploadOffset))
+		isRemainder := offset <= len(first.body) && bytes.Equal(a.body, first.body[offset:])
+		if a.RequestURI != first.RequestURI || a.Header.Get(api.HeaderTicket) != first.Header.Get(api.HeaderTicket) || !isRemainder {
 			d.t.Fatalf("attempt %d differs from attempt 0", index)
 		}
 	}
 	return attempts
 }
 
-func (d *device) requireMaxAttemptCount(method string, maxCount int) {
+func (d *device) requireMaxAttemptCount(kind requestKind, maxCount int) {
 	d.t.Helper()
-	if count := len(d.listAttempts(method)); count > maxCount {
-		d.t.Fatalf("the client made %d %s attempts, expected at most %d", count, method, maxCount)
+	if count := len(d.listAttempts(kind)); count > maxCount {
+		d.t.Fatalf("the client made %d %s attempts, expected at most %d", count, kind, maxCount)
 	}
 }

@@ -21,9 +21,18 @@
 //	decide TARGET STEP [HELD_OUT_TARGET]
 //	                    "deployed SOURCE VALUE"; as round, with the loss 1 + |w[0] - TARGET| on all data, and the
 //	                    same for HELD_OUT_TARGET or NaN on held-out data. VALUE is w[0] of the model to deploy
+//	paced FAILURE METRIC SUM
+//	                    "paced SEQUENCE SECONDS REASON SOURCE GRADIENTS TRAININGS MEASUREMENTS; METRICS_ERROR"; as
+//	                    "decide 0 1 0", with a local baseline, and a metric of that name and sum and the count 4.
+//	                    REASON is "none" without a deferral, and the three counts are of the calls of each callback.
+//	                    FAILURE is "none", "no_data" for a device without training data, or the callback that fails
+//	                    with "injected": "signature", "training", "evaluation" or "metrics"
+//	clock SECONDS       "ok"; the client's clock is from now on that far ahead of the system's
+//	tasks               "tasks NAME..." for the client's task list
 //	deployed            "deployed VALUE" for the stored model, or "deployed none"; it makes no request
 //	resume              "receipt SEQUENCE", or "empty" if the outbox is
 //
 // A failed command answers "error MESSAGE", or "deferred SECONDS" if its refusal has such a delay.
-// The client is created by the first command, with the locale de-CH.
+// The client is created by the first command, with the locale de-CH and the attributes app_version "5.2.1" and
+// device_class "a+b%é".
 package conformance

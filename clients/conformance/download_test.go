@@ -22,17 +22,17 @@ import (
 // checkOlderModel replays an earlier reply, as a delayed packet or a cache would, before and after a restart.
 func checkOlderModel(t *testing.T, d *device) {
 	var oldReply atomic.Pointer[httptest.ResponseRecorder]
-	d.injectPersistentFault(http.MethodPost, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+	d.injectPersistentFault(kindCheckIn, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		oldReply.Store(recordReply(r, node))
 		replayReply(oldReply.Load())(w, r, node)
 	})
 	oldVersion, _ := d.checkIn()
-	d.injectFaults(http.MethodPost)
+	d.injectFaults(kindCheckIn)
 	d.requireReceipt(upload, 1)
 	require.Value(d.cluster.admin.Flush(t.Context(), api.FlushRequest{}))
 	floor, _ := d.checkIn()
 	for range 2 {
-		d.injectFaults(http.MethodPost, replayReply(oldReply.Load()))
+		d.injectFaults(kindCheckIn, replayReply(oldReply.Load()))
 		if version, _ := d.checkIn(); version < floor || floor <= oldVersion {
 			t.Errorf("the client returned versions %d, %d and %d, expected an increase and then no decrease", oldVersion, floor, version)
 		}
@@ -45,14 +45,14 @@ func checkSlowLink(_ *testing.T, d *device) {
 	d.encoding, d.requestTimeout = api.EncodingF32, time.Second
 	d.checkIn()
 	d.setChunkDelay(20 * time.Millisecond)
-	d.injectPersistentFault(http.MethodPost, replaceRequestHeader(api.HeaderHave, ""))
+	d.injectPersistentFault(kindCheckIn, replaceRequestHeader(api.HeaderHave, ""))
 	d.checkIn()
 	d.requireReceipt(upload, 1)
 }
 
 func checkInterruptedDownload(t *testing.T, d *device) {
-	d.injectFaults(http.MethodGet, forwardRequest, truncateReply, truncateReply)
-	d.injectFaults(http.MethodPost, truncateReply)
+	d.injectFaults(kindDownload, forwardRequest, truncateReply, truncateReply)
+	d.injectFaults(kindCheckIn, truncateReply)
 	d.requireServedModel(t)
 }
 
@@ -71,7 +71,7 @@ func checkPackedDifferences(t *testing.T, d *device) {
 		}
 		require.Value(d.cluster.admin.Flush(t.Context(), api.FlushRequest{}))
 		d.requireServedModel(t)
-		return slices.ContainsFunc(d.listAttempts(http.MethodGet), hasBaseQuery)
+		return slices.ContainsFunc(d.listAttempts(kindDownload), hasBaseQuery)
 	})
 	d.requireReceipt("upload 0.01 1", 1)
 	if uploaded, _ := d.decodeLastDelta(); math.Abs(sumMagnitudes(uploaded)/float64(len(uploaded))-0.01) > 1e-3 {
@@ -86,7 +86,7 @@ func checkModelURLs(t *testing.T, d *device) {
 	for _, d.encoding = range []api.Encoding{api.EncodingI8, api.EncodingF32} {
 		d.killDriver()
 		for _, isDownloadExpected := range []bool{true, false} {
-			d.injectFaults(http.MethodGet)
+			d.injectFaults(kindDownload)
 			d.requireServedModel(t)
 			d.requireDownload(api.ModelsPath, isDownloadExpected)
 		}
@@ -96,7 +96,7 @@ func checkModelURLs(t *testing.T, d *device) {
 func (d *device) requireDownload(pathPrefix string, isExpected bool) {
 	d.t.Helper()
 	hasPrefix := func(a attempt) bool { return strings.HasPrefix(a.URL.Path, pathPrefix) }
-	if isRequested := slices.ContainsFunc(d.listAttempts(http.MethodGet), hasPrefix); isRequested != isExpected {
+	if isRequested := slices.ContainsFunc(d.listAttempts(kindDownload), hasPrefix); isRequested != isExpected {
 		d.t.Errorf("%s was requested = %v, expected %v", pathPrefix, isRequested, isExpected)
 	}
 }
@@ -132,7 +132,7 @@ func sumMagnitudes(values []float32) (sum float64) {
 
 func checkLocale(t *testing.T, d *device) {
 	d.checkIn()
-	if locale := d.listAttempts(http.MethodPost)[0].Header.Get(api.HeaderLocale); locale != "de-CH" {
+	if locale := d.listAttempts(kindCheckIn)[0].Header.Get(api.HeaderLocale); locale != "de-CH" {
 		t.Errorf("%s is %q, expected de-CH", api.HeaderLocale, locale)
 	}
 }

@@ -1,7 +1,6 @@
 package conformance
 
 import (
-	"net/http"
 	"testing"
 
 	"github.com/acfl/acfl/api"
@@ -11,7 +10,7 @@ import (
 func checkRoundWithoutHeldOutData(t *testing.T, d *device) {
 	d.requireReply("round", "round 1 0")
 	d.cluster.receiptCount.Add(1)
-	if d.listAttempts(http.MethodPost)[0].Header.Get(api.HeaderEvaluate) != "" {
+	if d.listAttempts(kindCheckIn)[0].Header.Get(api.HeaderEvaluate) != "" {
 		t.Errorf("the check-in has the header %s", api.HeaderEvaluate)
 	}
 }

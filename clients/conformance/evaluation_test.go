@@ -36,7 +36,7 @@ func (d *device) checkInAndEvaluate(nanIndex int) (value float32) {
 
 // listPosts returns the POST attempts whose path ends with the segment name.
 func (d *device) listPosts(name string) []attempt {
-	return slices.DeleteFunc(d.listAttempts(http.MethodPost), func(a attempt) bool { return path.Base(a.URL.Path) != name })
+	return slices.DeleteFunc(d.listAttempts(kindCheckIn), func(a attempt) bool { return path.Base(a.URL.Path) != name })
 }
 
 // advanceCandidate applies updates of clients that have held-out losses and never report, so a trial stays open.
@@ -53,8 +53,8 @@ func (d *device) advanceCandidate(t *testing.T) {
 // checkEvaluation takes part in a trial of the node, with a NaN loss for its second model.
 func checkEvaluation(t *testing.T, d *device) {
 	var replies sync.Map
-	for _, method := range []string{http.MethodGet, http.MethodPost} {
-		d.injectPersistentFault(method, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+	for _, kind := range []requestKind{kindDownload, kindCheckIn} {
+		d.injectPersistentFault(kind, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 			r.Header.Del(api.HeaderHave)
 			reply := recordReply(r, node)
 			replies.Store(path.Base(r.URL.RequestURI()), reply)
@@ -119,7 +119,7 @@ func checkFailedEvaluation(t *testing.T, d *device) {
 	const expiredURL = api.ModelsPath + "expired"
 	foreignURL := "@127.0.0.1:" + startForbiddenServer(t) + expiredURL
 	d.checkIn()
-	d.injectPersistentFault(http.MethodGet, sendProblem(api.CodeModelNotFound))
+	d.injectPersistentFault(kindDownload, sendProblem(api.CodeModelNotFound))
 	for name, test := range map[string]struct {
 		header, url                            string
 		nanIndex, minCheckInCount, reportCount int
@@ -131,7 +131,7 @@ func checkFailedEvaluation(t *testing.T, d *device) {
 		"expired training model": {api.HeaderTrainingURL, expiredURL, 0, 2, 0},
 		"foreign training model": {api.HeaderTrainingURL, foreignURL, 0, 2, 0},
 	} {
-		d.injectFaults(http.MethodPost, requestEvaluation(test.header, test.url), removeEvaluationOffer)
+		d.injectFaults(kindCheckIn, requestEvaluation(test.header, test.url), removeEvaluationOffer)
 		d.checkInAndEvaluate(test.nanIndex)
 		if checkInCount, reportCount := len(d.listPosts("checkins")), len(d.listPosts("evaluations")); checkInCount < test.minCheckInCount || reportCount != test.reportCount {
 			t.Errorf("%s: the client sent %d check-ins and %d reports, expected at least %d and exactly %d", name, checkInCount, reportCount, test.minCheckInCount, test.reportCount)
@@ -146,13 +146,13 @@ func checkEvaluationAfterUpload(t *testing.T, d *device) {
 		header        string
 		expectedCount int
 	}{{true, api.EvaluateOffer, 1}, {true, "", 0}, {false, api.EvaluateOffer, 0}} {
-		if d.injectPersistentFault(http.MethodPost, removeEvaluationOffer); test.isEvaluator {
+		if d.injectPersistentFault(kindCheckIn, removeEvaluationOffer); test.isEvaluator {
 			d.checkInAndEvaluate(noNaN)
 		} else {
 			d.checkIn()
 		}
-		d.injectFaults(http.MethodPost, sendProblem(api.CodeInvalidRequest))
-		d.injectPersistentFault(http.MethodPut, addHeader(api.HeaderEvaluate, test.header, removeEvaluationOffer))
+		d.injectFaults(kindCheckIn, sendProblem(api.CodeInvalidRequest))
+		d.injectPersistentFault(kindUpload, addHeader(api.HeaderEvaluate, test.header, removeEvaluationOffer))
 		d.sendCommand(upload)
 		if reply, count := d.readReply(), len(d.listPosts("checkins")); !strings.HasPrefix(reply, "receipt") || count != test.expectedCount {
 			t.Errorf("%+v: the reply is %q after %d check-ins", test, reply, count)

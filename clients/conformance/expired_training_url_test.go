@@ -17,7 +17,7 @@ func init() {
 // On a slow link the training URL expires during the download of the served model, and so again during each repetition of it.
 func checkExpiredTrainingURL(t *testing.T, d *device) {
 	var downloadCount atomic.Int64
-	d.injectPersistentFault(http.MethodPost, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+	d.injectPersistentFault(kindCheckIn, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		r.Header.Del(api.HeaderEvaluate)
 		reply := recordReply(r, node)
 		if reply.Code == http.StatusOK && reply.Body.Len() > 0 && downloadCount.Add(1) == 1 {
@@ -34,7 +34,7 @@ func checkExpiredTrainingURL(t *testing.T, d *device) {
 func checkTrainingURLAlwaysExpires(t *testing.T, d *device) {
 	const expectedCheckInCount = 3
 	var downloadCount atomic.Int64
-	d.injectPersistentFault(http.MethodPost, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+	d.injectPersistentFault(kindCheckIn, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		hasOffer := r.Header.Get(api.HeaderEvaluate) != ""
 		r.Header.Del(api.HeaderEvaluate)
 		r.Header.Del(api.HeaderHave)

@@ -2,7 +2,6 @@ package conformance
 
 import (
 	"math"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -18,7 +17,7 @@ func checkFloat16Range(t *testing.T, d *device) {
 	}
 	d.encoding = api.EncodingF16
 	d.checkIn()
-	d.injectFaults(http.MethodPut, sendProblem(api.CodeTicketExpired))
+	d.injectFaults(kindUpload, sendProblem(api.CodeTicketExpired))
 	d.requireError("upload 320000 1", string(api.CodeTicketExpired))
 	delta, _ := d.decodeLastDelta()
 	require.True(t, math.Abs(float64(delta[0])-320_000) < 1, "the delta starts with %v, expected 320000", delta[0])

@@ -37,7 +37,7 @@ func createForeignTask(t *testing.T, c *cluster) fault {
 func checkForeignBody(t *testing.T, d *device) {
 	sendForeignReply := createForeignTask(t, d.cluster)
 	var requestedPaths sync.Map
-	d.injectPersistentFault(http.MethodGet, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+	d.injectPersistentFault(kindDownload, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if _, isRepeated := requestedPaths.LoadOrStore(r.URL.Path, true); isRepeated || r.URL.Path == "/v1/task" {
 			node.ServeHTTP(w, r)
 		} else {
@@ -45,11 +45,11 @@ func checkForeignBody(t *testing.T, d *device) {
 		}
 	})
 	d.requireExactSignature()
-	if attempts := slices.DeleteFunc(d.listAttempts(http.MethodGet), func(a attempt) bool { return a.URL.Path != "/v1/task/frozen" }); len(attempts) < 2 {
+	if attempts := slices.DeleteFunc(d.listAttempts(kindDownload), func(a attempt) bool { return a.URL.Path != "/v1/task/frozen" }); len(attempts) < 2 {
 		t.Error("the client accepted the frozen tensors of another task")
 	}
-	d.injectFaults(http.MethodPost, sendForeignReply)
-	if d.checkIn(); len(d.listAttempts(http.MethodPost)) < 2 {
+	d.injectFaults(kindCheckIn, sendForeignReply)
+	if d.checkIn(); len(d.listAttempts(kindCheckIn)) < 2 {
 		t.Error("the client accepted a model of another task")
 	}
 }
@@ -58,7 +58,7 @@ func checkForeignBody(t *testing.T, d *device) {
 func checkTaskReplacedDuringDownload(t *testing.T, d *device) {
 	sendForeignReply := createForeignTask(t, d.cluster)
 	var isReplaced atomic.Bool
-	d.injectPersistentFault(http.MethodGet, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+	d.injectPersistentFault(kindDownload, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if isReplaced.Swap(true) {
 			sendForeignReply(w, r, node)
 		} else {

@@ -22,7 +22,7 @@ func init() {
 // isUpdateKept reports whether an update gets a receipt after a gateway has refused it once with a problem document of its own.
 func (d *device) isUpdateKept(status int, document string) bool {
 	d.checkIn()
-	d.injectFaults(http.MethodPut, addHeader("Content-Type", "application/problem+json", sendText(status, document)))
+	d.injectFaults(kindUpload, addHeader("Content-Type", "application/problem+json", sendText(status, document)))
 	var hasReceipt bool
 	for _, command := range []string{upload, resume} {
 		d.sendCommand(command)
@@ -71,7 +71,7 @@ func checkErrorTable(t *testing.T, d *device) {
 func checkUnreadableRefusal(_ *testing.T, d *device) {
 	d.checkIn()
 	for name, value := range map[string]string{"Content-Encoding": "br", "Content-Length": "1000"} {
-		d.injectFaults(http.MethodPut, addHeader(name, value, sendText(http.StatusRequestEntityTooLarge, "refused")))
+		d.injectFaults(kindUpload, addHeader(name, value, sendText(http.StatusRequestEntityTooLarge, "refused")))
 		d.requireError(upload, "413")
 		d.requireReply(resume, "empty")
 	}

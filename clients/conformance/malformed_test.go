@@ -113,9 +113,9 @@ func checkMalformedModel(t *testing.T, d *device) {
 	_, expectedSum := d.checkIn()
 	for name, f := range faults {
 		t.Log(name)
-		d.injectFaults(http.MethodPost, f)
+		d.injectFaults(kindCheckIn, f)
 		_, sum := d.checkIn()
-		if isRepeated := len(d.listAttempts(http.MethodPost)) > 1 && sum == expectedSum; isRepeated == (name == "valid") {
+		if isRepeated := len(d.listAttempts(kindCheckIn)) > 1 && sum == expectedSum; isRepeated == (name == "valid") {
 			t.Errorf("%s: the check-in was repeated = %v", name, isRepeated)
 		}
 	}
@@ -130,7 +130,7 @@ func checkMalformedTask(t *testing.T, d *device) {
 	frozen.AddBytes("vocabulary", []byte{1})
 	bodies := map[string][]byte{"/v1/task": []byte("{}"), "/v1/task/reference": reference, "/v1/task/frozen": frozen.Encode()}
 	var requestedPaths sync.Map
-	d.injectPersistentFault(http.MethodGet, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+	d.injectPersistentFault(kindDownload, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if _, isRepeated := requestedPaths.LoadOrStore(r.URL.Path, true); isRepeated {
 			node.ServeHTTP(w, r)
 		} else {
@@ -139,7 +139,7 @@ func checkMalformedTask(t *testing.T, d *device) {
 	})
 	d.checkIn()
 	for path := range bodies {
-		if attempts := slices.DeleteFunc(d.listAttempts(http.MethodGet), func(a attempt) bool { return a.URL.Path != path }); len(attempts) < 2 {
+		if attempts := slices.DeleteFunc(d.listAttempts(kindDownload), func(a attempt) bool { return a.URL.Path != path }); len(attempts) < 2 {
 			t.Errorf("the client accepted the malformed body of %s", path)
 		}
 	}

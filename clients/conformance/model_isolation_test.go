@@ -2,7 +2,6 @@ package conformance
 
 import (
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -25,23 +24,23 @@ func checkServedModelIsolation(t *testing.T, d *device) {
 		require.Value(fmt.Sscanf(d.readReply(), "model %d %g", &version, &sum))
 		require.True(t, sum == expected, "after %s the served model's magnitudes add to %v, expected %v", step, sum, expected)
 	}
-	d.injectFaults(http.MethodPut, sendProblem(api.CodeTicketExpired))
+	d.injectFaults(kindUpload, sendProblem(api.CodeTicketExpired))
 	d.requireError(upload, string(api.CodeTicketExpired))
 	requireServedSum("training")
 
-	d.injectFaults(http.MethodPost, requestEvaluation(api.HeaderEvaluationURLs, ""))
+	d.injectFaults(kindCheckIn, requestEvaluation(api.HeaderEvaluationURLs, ""))
 	d.checkInAndEvaluate(noNaN)
 	require.True(t, len(d.listPosts("evaluations")) > 0, "the client evaluated no model")
 	requireServedSum("an evaluation")
 }
 
-// checkDivergedRound requires that a round refuses a diverged model even if it skips its upload.
+// checkDivergedRound requires that a round neither uploads nor deploys a diverged model.
 func checkDivergedRound(t *testing.T, d *device) {
-	d.injectPersistentFault(http.MethodPost, addHeader(api.HeaderNextUpload, "60", forwardRequest))
 	for _, step := range []string{"NaN", "1e30"} {
 		d.sendCommand("round " + step)
 		reply := d.readReply()
 		require.True(t, strings.HasPrefix(reply, "error") && strings.Contains(reply, "tensor"), "step %s: the reply is %q, expected an error that names the tensor", step, reply)
 	}
-	d.requireReply("round 1", "round 0 60")
+	d.requireMaxAttemptCount(kindUpload, 0)
+	newRegistry(d).requireModel("deployed", "deployed %g", 0)
 }

@@ -12,7 +12,7 @@ import (
 
 // decodeLastDelta returns the delta of the last upload, as a node reads it.
 func (d *device) decodeLastDelta() (delta []float32, servedLoss *float32) {
-	attempts := d.listAttempts(http.MethodPut)
+	attempts := d.listAttempts(kindUpload)
 	update := require.Value(d.cluster.task.ParseUpdate(attempts[len(attempts)-1].body))
 	delta = make([]float32, d.cluster.task.ParameterCount)
 	update.AddTo(delta, 1)
@@ -46,7 +46,7 @@ func checkCrash(t *testing.T, d *device) {
 		if isAccepted {
 			killProcess = replaceReply(killProcess)
 		}
-		d.injectFaults(http.MethodPut, killProcess)
+		d.injectFaults(kindUpload, killProcess)
 		if d.sendCommand(upload); d.output.Scan() {
 			t.Fatalf("the reply is %q, expected none from a killed driver", d.output.Text())
 		}
@@ -77,7 +77,7 @@ func checkReinstallation(t *testing.T, old *device) {
 	current.requireError("upload 4 1", "sequence_superseded")
 	current.requireReply(resume, "empty")
 	current.checkIn()
-	current.injectFaults(http.MethodPut)
+	current.injectFaults(kindUpload)
 	current.requireReceipt(upload, 5)
 	current.requireIdenticalUploads(1)
 }

@@ -2,7 +2,6 @@ package conformance
 
 import (
 	"fmt"
-	"net/http"
 	"testing"
 	"time"
 
@@ -33,7 +32,7 @@ func checkCorrectedConfig(t *testing.T, d *device) {
 	setConfig(`{"unsupported":1}`)
 	d.requireError(command, learnerErrorText)
 	// A failed download of the task must not hide the learner's error.
-	d.injectFaults(http.MethodGet, sendProblem(api.CodeForbidden))
+	d.injectFaults(kindDownload, sendProblem(api.CodeForbidden))
 	d.requireError(command, learnerErrorText)
 	setConfig(`{"rate":1}`)
 	d.requireReply(command, "round 1 0")
@@ -43,7 +42,7 @@ func checkCorrectedConfig(t *testing.T, d *device) {
 func checkLearnerFailureWhileOffline(_ *testing.T, d *device) {
 	d.retryTimeout = 10 * time.Second
 	d.checkIn()
-	d.injectPersistentFault(http.MethodGet, sendProblem(api.CodeUnavailable))
+	d.injectPersistentFault(kindDownload, sendProblem(api.CodeUnavailable))
 	d.requireError("round 0 3", learnerErrorText)
-	d.requireMaxAttemptCount(http.MethodGet, len(d.endpoints))
+	d.requireMaxAttemptCount(kindDownload, len(d.endpoints))
 }

@@ -3,7 +3,6 @@ package conformance
 import (
 	"crypto/rand"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -38,11 +37,11 @@ func checkPrivateTask(t *testing.T, d *device) {
 	}
 	d.requireReply("round", "round 1 0")
 	requireDelay("round", "round 0 %g")
-	d.requireMaxAttemptCount(http.MethodPut, 1)
+	d.requireMaxAttemptCount(kindUpload, 1)
 	d.checkIn()
 	seconds := requireDelay(upload, "deferred %g")
 	d.requireReply(resume, "empty")
-	d.requireMaxAttemptCount(http.MethodPut, 2)
+	d.requireMaxAttemptCount(kindUpload, 2)
 
 	require.Value(admin.Flush(t.Context(), api.FlushRequest{AdvanceSeconds: seconds}))
 	requireSupport(false)

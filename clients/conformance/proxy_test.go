@@ -10,13 +10,42 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
+
+// requestKind selects the requests that a fault applies to.
+type requestKind string
+
+const (
+	kindDownload requestKind = "download"
+	kindAsk      requestKind = "ask"
+	// kindCheckIn includes the reports of evaluations.
+	kindCheckIn requestKind = "check-in"
+	// kindUpload is the PUT of an update, or the POST that resumes it.
+	kindUpload  requestKind = "upload"
+	kindMetrics requestKind = "metrics"
+)
+
+func classifyRequest(r *http.Request) requestKind {
+	switch {
+	case r.Method == http.MethodGet:
+		return kindDownload
+	case r.Method == http.MethodPut || r.Header.Get(api.HeaderUploadOffset) != "":
+		return kindUpload
+	case r.Header.Get(api.HeaderAsk) != "":
+		return kindAsk
+	case path.Base(r.URL.Path) == "metrics":
+		return kindMetrics
+	}
+	return kindCheckIn
+}
 
 // attempt is a request that reached the proxy.
 type attempt struct {
@@ -31,9 +60,9 @@ type proxy struct {
 	node http.Handler
 
 	// mutex guards the fields below.
-	mutex            sync.Mutex
-	faultsByMethod   map[string][]fault
-	attemptsByMethod map[string][]attempt
+	mutex          sync.Mutex
+	faultsByKind   map[requestKind][]fault
+	attemptsByKind map[requestKind][]attempt
 	// chunkDelay is the time that each chunk of a body takes, in both directions.
 	chunkDelay time.Duration
 }
@@ -45,7 +74,7 @@ func startProxy(t *testing.T, cluster *cluster) *proxy {
 	node := httputil.NewSingleHostReverseProxy(require.Value(url.Parse(cluster.GetEndpoints()[0])))
 	node.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: cluster.Credentials.RootCAs}, DisableKeepAlives: true}
 	node.ErrorLog = silent
-	p := &proxy{node: node, faultsByMethod: map[string][]fault{}, attemptsByMethod: map[string][]attempt{}}
+	p := &proxy{node: node, faultsByKind: map[requestKind][]fault{}, attemptsByKind: map[requestKind][]attempt{}}
 	node.ModifyResponse = func(reply *http.Response) error {
 		reply.Body = p.throttleBody(reply.Body)
 		return nil
@@ -76,31 +105,38 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (p *proxy) recordAttempt(a attempt) fault {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.attemptsByMethod[a.Method] = append(p.attemptsByMethod[a.Method], a)
-	faults := p.faultsByMethod[a.Method]
+	kind := classifyRequest(a.Request)
+	p.attemptsByKind[kind] = append(p.attemptsByKind[kind], a)
+	faults := p.faultsByKind[kind]
 	if len(faults) == 0 {
 		return forwardRequest
 	}
-	p.faultsByMethod[a.Method] = faults[1:]
+	p.faultsByKind[kind] = faults[1:]
 	return faults[0]
 }
 
-// injectFaults applies one of faults to each of the next requests with method, and clears the record of earlier ones.
-func (p *proxy) injectFaults(method string, faults ...fault) {
+// injectFaults applies one of faults to each of the next requests of kind, and clears the record of earlier ones.
+func (p *proxy) injectFaults(kind requestKind, faults ...fault) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.faultsByMethod[method], p.attemptsByMethod[method] = faults, nil
+	p.faultsByKind[kind], p.attemptsByKind[kind] = faults, nil
 }
 
 // injectPersistentFault applies f until the next call of injectFaults.
-func (p *proxy) injectPersistentFault(method string, f fault) {
-	p.injectFaults(method, slices.Repeat([]fault{f}, 10_000)...)
+func (p *proxy) injectPersistentFault(kind requestKind, f fault) {
+	p.injectFaults(kind, slices.Repeat([]fault{f}, 10_000)...)
 }
 
-func (p *proxy) listAttempts(method string) []attempt {
+func (p *proxy) listAttempts(kind requestKind) []attempt {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return slices.Clone(p.attemptsByMethod[method])
+	return slices.Clone(p.attemptsByKind[kind])
+}
+
+func (p *proxy) clearAttempts() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	clear(p.attemptsByKind)
 }
 
 func (p *proxy) setChunkDelay(delay time.Duration) {

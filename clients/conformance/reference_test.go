@@ -19,9 +19,9 @@ const referencePath = "/v1/task/reference"
 func (d *device) requireExactSignature() {
 	d.t.Helper()
 	d.encoding = api.EncodingF32
-	d.injectFaults(http.MethodPost)
+	d.injectFaults(kindCheckIn)
 	d.checkIn()
-	actual := require.Value(d.cluster.task.ParseSignature(d.listAttempts(http.MethodPost)[0].body))
+	actual := require.Value(d.cluster.task.ParseSignature(d.listAttempts(kindCheckIn)[0].body))
 	expected := d.cluster.task.SketchGradient(d.cluster.task.InitialParameters)
 	if share := tensor.SquaredDistance(actual, expected) / tensor.Dot(expected, expected); !(share < 1e-11) {
 		d.t.Errorf("the signature has a relative squared error of %v", share)
@@ -29,7 +29,7 @@ func (d *device) requireExactSignature() {
 }
 
 func (d *device) listReferenceAttempts() []attempt {
-	return slices.DeleteFunc(d.listAttempts(http.MethodGet), func(a attempt) bool { return a.URL.Path != referencePath })
+	return slices.DeleteFunc(d.listAttempts(kindDownload), func(a attempt) bool { return a.URL.Path != referencePath })
 }
 
 // checkCompressedReference requires the node's sketch from the compressed form, from the stored one, and from a node that ignores compression.
@@ -41,7 +41,7 @@ func checkCompressedReference(t *testing.T, d *device) {
 		t.Errorf("the client made %d requests for the reference, expected one with compression=planes", len(attempts))
 	}
 	other := d.installAgain()
-	other.injectPersistentFault(http.MethodGet, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+	other.injectPersistentFault(kindDownload, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		query := r.URL.Query()
 		query.Del("compression")
 		r.URL.RawQuery = query.Encode()
@@ -78,7 +78,7 @@ func checkMalformedReference(t *testing.T, d *device) {
 		"NaN scales":     replaceTensors(compressParts(plane), api.ScalePlanePrefix+"2", api.ScalePlanePrefix+"3"),
 	} {
 		other := d.installAgain()
-		other.injectPersistentFault(http.MethodGet, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		other.injectPersistentFault(kindDownload, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 			if r.URL.Path == referencePath && len(other.listReferenceAttempts()) == 1 {
 				replaceBody(body)(w, r, node)
 			} else {

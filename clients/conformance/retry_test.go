@@ -16,7 +16,7 @@ import (
 func requireResends(d *device, faults ...fault) {
 	d.checkIn()
 	for index, f := range faults {
-		d.injectFaults(http.MethodPut, f)
+		d.injectFaults(kindUpload, f)
 		d.requireReceipt(upload, index+1)
 		d.requireIdenticalUploads(2)
 	}
@@ -66,7 +66,7 @@ func checkRetryAfter(t *testing.T, d *device) {
 		addHeader("Retry-After", "1", sendProblem(api.CodeRateLimited)),
 		addHeader("Retry-After", "1", sendProblem(api.CodeUnavailable)),
 	} {
-		d.injectFaults(http.MethodPut, f)
+		d.injectFaults(kindUpload, f)
 		d.requireReceipt(upload, index+1)
 		attempts := d.requireIdenticalUploads(2)
 		if delay := attempts[1].arrivalTime.Sub(attempts[0].arrivalTime); delay < time.Second {
@@ -75,7 +75,7 @@ func checkRetryAfter(t *testing.T, d *device) {
 	}
 	// A delay beyond the retry timeout ends the call at once.
 	for index, value := range []string{"3600", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)} {
-		d.injectFaults(http.MethodPut, addHeader("Retry-After", value, sendProblem(api.CodeOverloaded)))
+		d.injectFaults(kindUpload, addHeader("Retry-After", value, sendProblem(api.CodeOverloaded)))
 		d.requireError(upload, "overloaded")
 		d.requireReceipt(resume, index+3)
 	}
@@ -83,21 +83,21 @@ func checkRetryAfter(t *testing.T, d *device) {
 
 func checkRetryTimeout(_ *testing.T, d *device) {
 	d.checkIn()
-	d.injectFaults(http.MethodPut, addHeader("Retry-After", "3600", sendProblem(api.CodeOutcomeUnknown)))
+	d.injectFaults(kindUpload, addHeader("Retry-After", "3600", sendProblem(api.CodeOutcomeUnknown)))
 	d.requireError(upload, "outcome_unknown")
 	d.requireError("upload 0.5 1", "outbox")
-	d.requireMaxAttemptCount(http.MethodPut, 1)
+	d.requireMaxAttemptCount(kindUpload, 1)
 
 	d.killDriver()
 	d.retryTimeout = time.Second
-	d.injectPersistentFault(http.MethodPut, closeConnection)
+	d.injectPersistentFault(kindUpload, closeConnection)
 	d.requireError(resume, "")
 	// An exponential backoff from 25 ms fits this many attempts.
-	d.requireMaxAttemptCount(http.MethodPut, 6)
+	d.requireMaxAttemptCount(kindUpload, 6)
 
 	d.killDriver()
 	d.retryTimeout = time.Minute
-	d.injectFaults(http.MethodPut)
+	d.injectFaults(kindUpload)
 	d.requireReceipt(resume, 1)
 }
 
@@ -120,7 +120,7 @@ func checkFinalRefusals(t *testing.T, d *device) {
 		[]api.Code{api.CodeInvalidRequest, api.CodeMalformedBody, api.CodeInvalidTicket, api.CodeTicketExpired, api.CodeBodyTooLarge, api.CodeNaNValue},
 		[]int{http.StatusRequestEntityTooLarge})
 	for expectedText, f := range refusals {
-		d.injectFaults(http.MethodPut, f)
+		d.injectFaults(kindUpload, f)
 		d.requireError(upload, expectedText)
 		d.requireReply(resume, "empty")
 	}
@@ -140,7 +140,7 @@ func checkPreservingRefusals(_ *testing.T, d *device) {
 	sequence := 1
 	d.requireReceipt(resume, sequence)
 	for expectedText, f := range listRefusals([]api.Code{api.CodeTaskNotFound, api.CodeNotFound, api.CodeMethodNotAllowed}, nil) {
-		d.injectFaults(http.MethodPut, f)
+		d.injectFaults(kindUpload, f)
 		d.requireError(upload, expectedText)
 		sequence++
 		d.requireReceipt(resume, sequence)
@@ -152,12 +152,12 @@ func checkPreservingRefusals(_ *testing.T, d *device) {
 func checkTCPBalancer(t *testing.T, d *device) {
 	d.checkIn()
 	listBoundAttempts := sync.OnceValue(func() []attempt {
-		return slices.Concat(d.listAttempts(http.MethodGet), d.listAttempts(http.MethodPost), d.listAttempts(http.MethodPut))
+		return slices.Concat(d.listAttempts(kindDownload), d.listAttempts(kindCheckIn), d.listAttempts(kindUpload))
 	})
 	isBound := func(r *http.Request) bool {
 		return slices.ContainsFunc(listBoundAttempts(), func(a attempt) bool { return a.RemoteAddr == r.RemoteAddr })
 	}
-	d.injectPersistentFault(http.MethodPut, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+	d.injectPersistentFault(kindUpload, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if isBound(r) {
 			sendProblem(api.CodeUnavailable)(w, r, node)
 		} else {
@@ -178,7 +178,7 @@ func checkFailover(t *testing.T, d *device) {
 	var selectHost sync.Once
 	var pausedHost string
 	for _, p := range []*proxy{d.proxy, other} {
-		p.injectPersistentFault(http.MethodPut, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		p.injectPersistentFault(kindUpload, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 			if selectHost.Do(func() { pausedHost = r.Host }); r.Host == pausedHost {
 				withholdReply(w, r, node)
 			}

@@ -1,7 +1,6 @@
 package conformance
 
 import (
-	"net/http"
 	"strings"
 	"testing"
 
@@ -11,7 +10,7 @@ import (
 // checkStateSharedByTwoTasks resends an accepted update after a process of another task has used the same state directory.
 func checkStateSharedByTwoTasks(t *testing.T, d *device) {
 	d.checkIn()
-	d.injectFaults(http.MethodPut, replaceReply(sendProblem(api.CodeForbidden)))
+	d.injectFaults(kindUpload, replaceReply(sendProblem(api.CodeForbidden)))
 	d.requireError(upload, "forbidden")
 
 	other := d.installAgain()

@@ -2,7 +2,6 @@ package conformance
 
 import (
 	"bytes"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,7 +32,7 @@ func (d *device) restoreWithBitFlip(snapshot stateSnapshot, damagedPath string, 
 func checkDamagedState(t *testing.T, d *device) {
 	d.checkIn()
 	// The first refusal keeps the update in the outbox, and each later one drops a restored copy.
-	d.injectFaults(http.MethodPut, append([]fault{sendProblem(api.CodeTaskNotFound)}, slices.Repeat([]fault{sendProblem(api.CodeTicketExpired)}, 100)...)...)
+	d.injectFaults(kindUpload, append([]fault{sendProblem(api.CodeTaskNotFound)}, slices.Repeat([]fault{sendProblem(api.CodeTicketExpired)}, 100)...)...)
 	d.requireError(upload, string(api.CodeTaskNotFound))
 	d.killDriver()
 	snapshot, totalBytes := stateSnapshot{}, 0
@@ -46,7 +45,7 @@ func checkDamagedState(t *testing.T, d *device) {
 		snapshot[path] = require.Value(os.ReadFile(path))
 		totalBytes += len(snapshot[path])
 	}
-	ticket := d.listAttempts(http.MethodPut)[0].Header.Get(api.HeaderTicket)
+	ticket := d.listAttempts(kindUpload)[0].Header.Get(api.HeaderTicket)
 	for path, content := range snapshot {
 		var offsets []int
 		if offset := bytes.Index(content, []byte(ticket)); offset >= 0 {
@@ -67,7 +66,7 @@ func checkDamagedState(t *testing.T, d *device) {
 		}
 	}
 	d.requireIdenticalUploads(2)
-	checkIns := d.listAttempts(http.MethodPost)
+	checkIns := d.listAttempts(kindCheckIn)
 	if slices.ContainsFunc(checkIns, func(a attempt) bool { return !bytes.Equal(a.body, checkIns[0].body) }) {
 		t.Error("the client computed a signature from a damaged reference")
 	}
@@ -81,7 +80,7 @@ func (d *device) requireFrozenTensorRepair(snapshot stateSnapshot) {
 		}
 	}
 	for _, isDownloadExpected := range []bool{true, false} {
-		d.injectFaults(http.MethodGet)
+		d.injectFaults(kindDownload)
 		if isDownloadExpected {
 			d.requireError(resume, string(api.CodeTicketExpired))
 		}

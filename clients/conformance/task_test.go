@@ -32,7 +32,7 @@ func checkNamedTask(t *testing.T, d *device) {
 	defer admin.Close()
 	for round := range 2 {
 		require.Value(admin.CreateTask(t.Context(), d.cluster.definition))
-		d.injectFaults(http.MethodGet, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		d.injectFaults(kindDownload, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 			http.Redirect(w, r, r.URL.RequestURI(), http.StatusTemporaryRedirect)
 		})
 		// A client that caches the task learns of the change from this refusal.
@@ -87,17 +87,17 @@ func checkNewBaseModel(t *testing.T, d *device) {
 	uploadUpdate()
 	d.checkIn()
 	setEnded(true)
-	uploadCount, checkInCount := len(d.listAttempts(http.MethodPut)), len(d.listAttempts(http.MethodPost))
+	uploadCount, checkInCount := len(d.listAttempts(kindUpload)), len(d.listAttempts(kindCheckIn))
 	d.requireError(upload, string(api.CodeTaskEnded))
 	d.requireReply(resume, "empty")
 	d.requireError("check_in", string(api.CodeTaskEnded))
-	d.requireMaxAttemptCount(http.MethodPut, uploadCount+1)
-	d.requireMaxAttemptCount(http.MethodPost, checkInCount+1)
+	d.requireMaxAttemptCount(kindUpload, uploadCount+1)
+	d.requireMaxAttemptCount(kindCheckIn, checkInCount+1)
 
 	setEnded(false)
 	d.checkIn()
 	// This refusal leaves the update in the outbox.
-	d.injectFaults(http.MethodPut, sendProblem(api.CodeForbidden))
+	d.injectFaults(kindUpload, sendProblem(api.CodeForbidden))
 	d.requireError(upload, string(api.CodeForbidden))
 	predecessorName := d.taskName
 	successor := selectNewTask()

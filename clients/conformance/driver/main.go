@@ -3,6 +3,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/x509"
 	"encoding/json"
@@ -25,7 +26,11 @@ type driver struct {
 	device     *client.Client
 	signature  []float32
 	assignment *client.Assignment
+	// clockOffset is added to the system's time.
+	clockOffset time.Duration
 }
+
+var attributes = map[string]string{"app_version": "5.2.1", "device_class": "a+b%é"}
 
 func main() {
 	var d driver
@@ -42,10 +47,10 @@ func main() {
 
 func getStore() client.FileStore { return client.FileStore{Path: filepath.Join(os.Args[3], "state")} }
 
-func (d *driver) createClient(ctx context.Context) error {
+func getOptions() client.Options {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(require.Value(os.ReadFile(os.Args[4])))
-	cluster, err := client.Connect(ctx, client.Options{
+	return client.Options{
 		Endpoints:      strings.Split(os.Args[1], ","),
 		Task:           os.Args[10],
 		RootCAs:        roots,
@@ -55,12 +60,18 @@ func (d *driver) createClient(ctx context.Context) error {
 		RetryTimeout:   require.Value(time.ParseDuration(os.Args[8] + "ms")),
 		CacheDirectory: os.Args[3],
 		UseModelURLs:   os.Args[9] == "true",
-	})
+	}
+}
+
+func (d *driver) createClient(ctx context.Context) error {
+	cluster, err := client.Connect(ctx, getOptions())
 	if err != nil {
 		return err
 	}
 	d.cluster, d.signature = cluster, require.Value(cluster.ComputeSignature(cluster.GetReference().Parameters))
-	d.device, err = cluster.NewClient(os.Args[2], client.ClientOptions{Locale: "de-CH", Store: getStore()})
+	d.device, err = cluster.NewClient(os.Args[2], client.ClientOptions{
+		Locale: "de-CH", Store: getStore(), Attributes: attributes, Now: func() time.Time { return time.Now().Add(d.clockOffset) },
+	})
 	return err
 }
 
@@ -123,6 +134,17 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 			return "", err
 		}
 		return fmt.Sprint("round ", round.Receipt.Sequence, round.Assignment.NextUploadDelay.Seconds()), nil
+	case "paced":
+		return d.runPacedRound(ctx, argument)
+	case "clock":
+		d.clockOffset, err = time.ParseDuration(argument + "s")
+		return "ok", err
+	case "tasks":
+		tasks, err := client.ListClientTasks(ctx, getOptions(), os.Args[2], attributes)
+		for _, task := range tasks {
+			name += " " + task.Name
+		}
+		return name, err
 	case "decide":
 		return d.decideModel(ctx, argument)
 	case "resume":
@@ -169,4 +191,42 @@ func (d *driver) decideModel(ctx context.Context, argument string) (string, erro
 		return "", err
 	}
 	return fmt.Sprintf("deployed %s %v", round.BestSource, round.Best["w"][0]), nil
+}
+
+func (d *driver) runPacedRound(ctx context.Context, argument string) (string, error) {
+	var failure, metric string
+	var sum float64
+	require.Value(fmt.Sscan(argument, &failure, &metric, &sum))
+	callCounts := map[string]int{}
+	recordCall := func(callback string) error {
+		if callCounts[callback]++; callback == failure {
+			return errors.New("injected")
+		}
+		return nil
+	}
+	train := func(parameters client.Parameters, _ json.RawMessage) (int, error) {
+		parameters["w"][0]++
+		return 1, recordCall("training")
+	}
+	round, err := d.device.RunRound(ctx, client.Trainer{
+		ComputeGradient: func(reference client.Parameters) (client.Parameters, error) {
+			if failure == "no_data" {
+				reference = nil
+			}
+			return reference, recordCall("signature")
+		},
+		Train: train, TrainLocal: train,
+		Evaluate: func(parameters client.Parameters) (float32, error) {
+			return 1 + max(parameters["w"][0], -parameters["w"][0]), recordCall("evaluation")
+		},
+		ComputeMetrics: func(client.Parameters) (map[string]api.MetricValue, error) {
+			return map[string]api.MetricValue{metric: {Sum: sum, Count: 4}}, recordCall("metrics")
+		},
+	})
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("paced %d %.0f %s %s %d %d %d; %v",
+		round.Receipt.Sequence, round.Assignment.NextUploadDelay.Seconds(), cmp.Or(round.Assignment.Deferral, "none"), round.BestSource,
+		callCounts["signature"], callCounts["training"], callCounts["metrics"], cmp.Or(round.MetricsError, errors.New(""))), nil
 }
