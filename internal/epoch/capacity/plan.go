@@ -28,22 +28,32 @@ type Plan struct {
 	// DiskBytes is the space that a majority of the voters has for the task.
 	DiskBytes int64
 
-	footprint engine.Footprint
-	// groupBytes is what a node stores of one group, and taskBytes what it stores for any number of them.
-	taskBytes, groupBytes int64
+	epoch epochDemand
+	// taskBytes is what a node stores for any number of groups, and groupBytes what it stores of each while all voters run.
+	// outageBytes is what an outage adds to groupBytes.
+	taskBytes, groupBytes, outageBytes int64
 }
 
-// NewPlan returns the plan of a task with the layout, settings and privacy of state, while all voters run.
+// NewPlan returns the plan of a task with the layout, settings and privacy of state.
 func NewPlan(state *engine.State, definitionBytes int64, voterCount int, diskBytes int64) Plan {
-	footprint := state.GetFootprint()
-	shardCount := int64(blob.CountDataShards(voterCount))
-	return Plan{diskBytes, footprint, definitionBytes + footprint.TaskBytes/shardCount, footprint.GroupBytes / shardCount}
+	planned := *state
+	planned.NodeCount = voterCount
+	footprint, dataShardCount := planned.GetFootprint(), blob.CountDataShards(voterCount)
+	countGroupBytes := func(dataShardCount int) int64 {
+		return countStoredBytes(footprint.GroupBytes, footprint.CountGroupSignatureBytes(), dataShardCount)
+	}
+	groupBytes := countGroupBytes(dataShardCount)
+	// While one of three zones is down, the groups replace about half of their bytes. The checkpoints take days.
+	outageBytes := (countGroupBytes(blob.CountOutageDataShards(voterCount, voterCount-voterCount/3)) - groupBytes) / 2
+	return Plan{diskBytes, *newEpochDemand(&planned, 0), definitionBytes + footprint.TaskBytes/int64(dataShardCount), groupBytes, outageBytes}
 }
 
 // CountNodeBytes returns the space that each node needs for groupCount groups.
 func (p Plan) CountNodeBytes(groupCount int) int64 {
-	blobBytes := int64(groupCount)*p.groupBytes + plannedEpochCount*p.footprint.BoundEpochBytes(groupCount, math.MaxInt)
-	return p.taskBytes + blobBytes + blobBytes/headroomDivisor
+	epoch := p.epoch
+	epoch.groupCount = groupCount
+	blobBytes := int64(groupCount)*p.groupBytes + plannedEpochCount*epoch.boundEpochBytes(math.MaxInt)
+	return p.taskBytes + blobBytes + max(blobBytes/headroomDivisor, int64(groupCount)*p.outageBytes)
 }
 
 // CheckGroupCount returns an error that names both sizes, unless the disks carry groupCount groups.

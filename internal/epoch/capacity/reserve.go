@@ -9,6 +9,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/storage/segment"
 )
@@ -80,21 +81,30 @@ type epochDemand struct {
 	footprint engine.Footprint
 	// maxStepCount is the number of groups whose updates an ordinary epoch has.
 	groupCount, maxStepCount, unpublishedCount int
+	// dataShardCount is that of a bare majority of the voters.
+	dataShardCount int
 	// freedBytes are the payloads of the first epoch, whose space the second may use.
 	freedBytes int64
 }
 
 func newEpochDemand(state *engine.State, groupCount int) *epochDemand {
 	demand := &epochDemand{footprint: state.GetFootprint(), groupCount: groupCount, maxStepCount: state.CountMaxSteps()}
+	demand.dataShardCount = blob.CountOutageDataShards(state.NodeCount, state.NodeCount/2+1)
 	// The epoch that ends a window can hold no update.
 	if state.Privacy != nil {
-		demand.maxStepCount = demand.groupCount
+		demand.maxStepCount = math.MaxInt
 	}
 	return demand
 }
 
 func (d *epochDemand) boundEpochBytes(updateCount int) int64 {
-	return d.footprint.BoundEpochBytes(d.groupCount, min(updateCount, d.maxStepCount))
+	byteCount := d.footprint.BoundEpochBytes(d.groupCount, min(updateCount, d.maxStepCount))
+	return countStoredBytes(byteCount, d.footprint.BoundEpochSignatureBytes(d.groupCount), d.dataShardCount)
+}
+
+// countStoredBytes returns what one node stores of byteCount bytes of blobs, of which it has copiedBytes whole.
+func countStoredBytes(byteCount, copiedBytes int64, dataShardCount int) int64 {
+	return copiedBytes + (byteCount-copiedBytes)/int64(dataShardCount)
 }
 
 // getBlobBytes grows with the unpublished updates until both epochs can step as many groups as an ordinary one may.
@@ -133,7 +143,7 @@ func (r *Reserve) ReserveForPayloads(payloadCount int) int64 {
 	return r.GetPublicationBytes()
 }
 
-// GetPublicationBytes returns what payloads leave free. It counts every blob as a whole copy, which it is once enough nodes are down.
+// GetPublicationBytes returns what payloads leave free. It counts the fragments that a bare majority would store.
 func (r *Reserve) GetPublicationBytes() int64 {
 	return r.disk.sumLedgerBytes() + r.sumUnusedShares() + r.disk.sumTasks(func(task *Reserve) int64 {
 		if task != r && !task.isActive() {
@@ -205,7 +215,7 @@ func (r *Reserve) countUnclaimedBytes(availableBytes int64) int64 {
 	return availableBytes - r.disk.sumLedgerBytes()
 }
 
-// BoundEpochBytes returns the most bytes of blobs that one epoch writes, if the task of state has groupCount groups.
+// BoundEpochBytes returns the most bytes of blobs that one epoch adds to a node, if the task of state has groupCount groups.
 func BoundEpochBytes(state *engine.State, groupCount int) int64 {
 	return newEpochDemand(state, groupCount).boundEpochBytes(math.MaxInt)
 }

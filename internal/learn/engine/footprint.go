@@ -44,8 +44,7 @@ func (s *State) GetFootprint() Footprint {
 		// It has an open and a closed window, and two velocities.
 		f.bufferBytes, f.learnerBytes = 2*f.bufferBytes, f.learnerBytes+2*exactBytes
 	}
-	// Each seed has a centroid, and each entry a region of twice that length.
-	f.GroupBytes = groupModelCount*f.modelBytes + f.bufferBytes + f.learnerBytes + (1+2*groupEntryCount)*f.signatureBytes
+	f.GroupBytes = groupModelCount*f.modelBytes + f.bufferBytes + f.learnerBytes + f.CountGroupSignatureBytes()
 	f.TaskBytes = f.modelBytes + int64(f.spareCount)*f.signatureBytes
 	for _, group := range s.Groups {
 		for _, checkpoint := range group.Checkpoints {
@@ -66,5 +65,15 @@ func (f Footprint) BoundEpochBytes(groupCount, updateCount int) int64 {
 	// A group that is not released can compute the best point of a trial, and its buffer if it has an update. One also computes the trunk.
 	modelCount := releasedModelCount*releaseCount + min(groupCount-releaseCount, f.maxDecisionCount) + 1
 	return int64(modelCount)*f.modelBytes + int64(releaseCount)*f.learnerBytes + int64(min(updateCount, groupCount))*f.bufferBytes +
-		int64(3*groupCount+f.spareCount)*f.signatureBytes + int64(groupCount)*f.slotBytes
+		f.BoundEpochSignatureBytes(groupCount) + int64(groupCount)*f.slotBytes
+}
+
+// CountGroupSignatureBytes is the part of GroupBytes that every node reads: a centroid, and each entry's region of twice that length.
+func (f Footprint) CountGroupSignatureBytes() int64 {
+	return (1 + 2*groupEntryCount) * f.signatureBytes
+}
+
+// BoundEpochSignatureBytes is that part of BoundEpochBytes.
+func (f Footprint) BoundEpochSignatureBytes(groupCount int) int64 {
+	return int64(3*groupCount+f.spareCount) * f.signatureBytes
 }

@@ -10,6 +10,9 @@ import (
 // runtimeMemoryShare leaves the rest of the memory to the kernel's socket buffers and page cache.
 const runtimeMemoryShare = 0.8
 
+// executableBytes covers the resident pages that the runtime does not count.
+const executableBytes = 96 << 20
+
 var readMemoryLimit = memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)
 
 // computeMemoryBytes lowers configuredBytes to what the cgroup or the machine allows.
@@ -24,6 +27,6 @@ func computeMemoryBytes(configuredBytes int64) int64 {
 // By default it waits until the heap has doubled. A GOMEMLIMIT from the environment stays unchanged.
 func SetSoftMemoryLimit(configuredBytes int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(computeMemoryBytes(configuredBytes))
+		debug.SetMemoryLimit(computeMemoryBytes(configuredBytes - executableBytes))
 	}
 }

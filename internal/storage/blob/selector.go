@@ -6,7 +6,7 @@ import (
 	"github.com/acfl/acfl/internal/storage/placement"
 )
 
-// storageSelector also counts as unhealthy each reachable voter that has forced a second encoding, until it next syncs in time.
+// storageSelector also counts as unreachable each voter that has forced a second encoding, until it next syncs in time.
 //
 // A write needs every healthy voter, and the fragments of an abandoned encoding stay until a repair completes it.
 // So a full or slow disk would otherwise cost the other disks space whenever its short penalty has expired.
@@ -19,11 +19,14 @@ type storageSelector struct {
 
 func (s *storageSelector) RankNodes(nodes []uint64) placement.Ranking {
 	ranking := s.Selector.RankNodes(nodes)
+	healthyCount := ranking.HealthyCount
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, node := range ranking.Nodes[:ranking.HealthyCount] {
+	for position, node := range ranking.Nodes[:ranking.ReachableCount] {
 		if s.isLagging[node] {
-			ranking.HealthyCount--
+			if ranking.ReachableCount--; position < healthyCount {
+				ranking.HealthyCount--
+			}
 		}
 	}
 	return ranking

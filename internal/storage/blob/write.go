@@ -87,6 +87,11 @@ func (s *Store) Write(ctx context.Context, stamp uint64, chunks []Chunk, voters 
 // CountDataShards returns the most data shards with which a chunk survives the loss of half of voterCount voters, rounded up.
 func CountDataShards(voterCount int) int { return min(max(1, voterCount/2), erasure.MaxDataShards) }
 
+// CountOutageDataShards returns the data shards of a write while only runningCount voters store it, if that is at most three quarters.
+func CountOutageDataShards(voterCount, runningCount int) int {
+	return min(max(1, runningCount-(voterCount-1)/2), CountDataShards(voterCount))
+}
+
 // encodedChunks is one code of some chunks.
 type encodedChunks struct {
 	// requests has the parts of each node's store request.

@@ -2075,7 +2075,7 @@ type Operation struct {
 	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// If not 0, the epoch that may be published without its unrecoverable payloads.
 	DiscardEpoch uint64 `protobuf:"varint,3,opt,name=discard_epoch,json=discardEpoch,proto3" json:"discard_epoch,omitempty"`
-	// Opaque to the ledger: the digests of the blobs that a discard gives up.
+	// Opaque to the ledger: the digests of the chunks that a discard gives up.
 	LostBlobs [][]byte `protobuf:"bytes,20,rep,name=lost_blobs,json=lostBlobs,proto3" json:"lost_blobs,omitempty"`
 	// If set, no update is accepted between the seal and the Publish of the operation's epoch.
 	Exclusive     bool `protobuf:"varint,10,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
@@ -3249,7 +3249,7 @@ type Seed struct {
 	Spare bool                   `protobuf:"varint,2,opt,name=spare,proto3" json:"spare,omitempty"`
 	// Opaque to the ledger: grouping.Seed.MarshalState.
 	State []byte `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	// Blob digests. A spare has no models.
+	// Here and below, the digest of a blob is its blob.Manifest. A spare has no models.
 	Centroid        []byte `protobuf:"bytes,4,opt,name=centroid,proto3" json:"centroid,omitempty"`
 	WorkingModel    []byte `protobuf:"bytes,5,opt,name=working_model,json=workingModel,proto3" json:"working_model,omitempty"`
 	ServedModel     []byte `protobuf:"bytes,6,opt,name=served_model,json=servedModel,proto3" json:"served_model,omitempty"`
@@ -3462,13 +3462,11 @@ type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *EntryID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A blob digest, or empty.
-	Region      []byte  `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	SquaredNorm float64 `protobuf:"fixed64,3,opt,name=squared_norm,json=squaredNorm,proto3" json:"squared_norm,omitempty"`
-	Noisy       bool    `protobuf:"varint,4,opt,name=noisy,proto3" json:"noisy,omitempty"`
-	Mass        float64 `protobuf:"fixed64,5,opt,name=mass,proto3" json:"mass,omitempty"`
-	Checked     bool    `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`
-	// The digest by which clients name the model, if an archived copy has replaced that blob.
-	OriginalModel []byte `protobuf:"bytes,7,opt,name=original_model,json=originalModel,proto3" json:"original_model,omitempty"`
+	Region        []byte  `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	SquaredNorm   float64 `protobuf:"fixed64,3,opt,name=squared_norm,json=squaredNorm,proto3" json:"squared_norm,omitempty"`
+	Noisy         bool    `protobuf:"varint,4,opt,name=noisy,proto3" json:"noisy,omitempty"`
+	Mass          float64 `protobuf:"fixed64,5,opt,name=mass,proto3" json:"mass,omitempty"`
+	Checked       bool    `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3543,13 +3541,6 @@ func (x *Entry) GetChecked() bool {
 		return x.Checked
 	}
 	return false
-}
-
-func (x *Entry) GetOriginalModel() []byte {
-	if x != nil {
-		return x.OriginalModel
-	}
-	return nil
 }
 
 type EntryID struct {
@@ -3795,8 +3786,6 @@ type Checkpoint struct {
 	Merged *Seed `protobuf:"bytes,4,opt,name=merged,proto3" json:"merged,omitempty"`
 	// The ID, state and centroid of the checkpoint's own seed before that merge, if they are known.
 	Successor *Seed `protobuf:"bytes,5,opt,name=successor,proto3" json:"successor,omitempty"`
-	// Set once the checkpoint's models are stored only as fragments. It is the earlier value of served_model, by which clients name that model.
-	OriginalModel []byte `protobuf:"bytes,6,opt,name=original_model,json=originalModel,proto3" json:"original_model,omitempty"`
 	// The released mass that served_model holds, if it lagged behind the candidate.
 	ServedMass *float64 `protobuf:"fixed64,7,opt,name=served_mass,json=servedMass,proto3,oneof" json:"served_mass,omitempty"`
 	// The entry of served_model.
@@ -3866,13 +3855,6 @@ func (x *Checkpoint) GetMerged() *Seed {
 func (x *Checkpoint) GetSuccessor() *Seed {
 	if x != nil {
 		return x.Successor
-	}
-	return nil
-}
-
-func (x *Checkpoint) GetOriginalModel() []byte {
-	if x != nil {
-		return x.OriginalModel
 	}
 	return nil
 }
@@ -4469,15 +4451,14 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14removed_update_count\x18  \x01(\x04R\x12removedUpdateCount\x12&\n" +
 	"\x04head\x18Z \x01(\v2\x12.acfl.ledger.EntryR\x04head\x12?\n" +
 	"\x0eformer_entries\x18[ \x03(\v2\x18.acfl.ledger.FormerEntryR\rformerEntries\x129\n" +
-	"\vwithdrawals\x18\\ \x03(\v2\x17.acfl.ledger.WithdrawalR\vwithdrawals\"\xd3\x01\n" +
+	"\vwithdrawals\x18\\ \x03(\v2\x17.acfl.ledger.WithdrawalR\vwithdrawals\"\xb2\x01\n" +
 	"\x05Entry\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.acfl.ledger.EntryIDR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\fR\x06region\x12!\n" +
 	"\fsquared_norm\x18\x03 \x01(\x01R\vsquaredNorm\x12\x14\n" +
 	"\x05noisy\x18\x04 \x01(\bR\x05noisy\x12\x12\n" +
 	"\x04mass\x18\x05 \x01(\x01R\x04mass\x12\x18\n" +
-	"\achecked\x18\x06 \x01(\bR\achecked\x12%\n" +
-	"\x0eoriginal_model\x18\a \x01(\fR\roriginalModel\"O\n" +
+	"\achecked\x18\x06 \x01(\bR\acheckedJ\x04\b\a\x10\b\"O\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -4493,19 +4474,18 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x04R\x06length\"\xe2\x02\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\"\xc1\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\x16task_time_milliseconds\x18\x02 \x01(\x04R\x14taskTimeMilliseconds\x12!\n" +
 	"\fserved_model\x18\x03 \x01(\fR\vservedModel\x12)\n" +
 	"\x06merged\x18\x04 \x01(\v2\x11.acfl.ledger.SeedR\x06merged\x12/\n" +
-	"\tsuccessor\x18\x05 \x01(\v2\x11.acfl.ledger.SeedR\tsuccessor\x12%\n" +
-	"\x0eoriginal_model\x18\x06 \x01(\fR\roriginalModel\x12$\n" +
+	"\tsuccessor\x18\x05 \x01(\v2\x11.acfl.ledger.SeedR\tsuccessor\x12$\n" +
 	"\vserved_mass\x18\a \x01(\x01H\x00R\n" +
 	"servedMass\x88\x01\x01\x12(\n" +
 	"\x05entry\x18\b \x01(\v2\x12.acfl.ledger.EntryR\x05entryB\x0e\n" +
-	"\f_served_mass\"\xcf\x02\n" +
+	"\f_served_massJ\x04\b\x06\x10\a\"\xcf\x02\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x124\n" +
