@@ -41,8 +41,8 @@ func (s *State) GetFootprint() Footprint {
 		f.learnerBytes += exactBytes
 	}
 	if s.Privacy != nil {
-		// It has an open and a closed window, and two velocities.
-		f.bufferBytes, f.learnerBytes = 2*f.bufferBytes, f.learnerBytes+2*exactBytes
+		// It has exact models, an open and a closed window, and two velocities.
+		f.modelBytes, f.bufferBytes, f.learnerBytes = exactBytes, 2*f.bufferBytes, f.learnerBytes+2*exactBytes
 	}
 	f.GroupBytes = groupModelCount*f.modelBytes + f.bufferBytes + f.learnerBytes + f.CountGroupSignatureBytes()
 	f.TaskBytes = f.modelBytes + int64(f.spareCount)*f.signatureBytes

@@ -49,6 +49,10 @@ func ShareValues(vector Vector) []float32 {
 
 // newModel returns the model of version that has values, up to rounding. It may keep values.
 func (s *State) newModel(values []float32, version uint64) Vector {
+	// An audit of a private task measures the noise in a release, which rounding would distort beside a large value.
+	if s.Privacy != nil {
+		return Values(values)
+	}
 	return roundModel(s.Layout.Geometry, values, ShareValues(s.InitialModel), version)
 }
 
