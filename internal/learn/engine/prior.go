@@ -25,10 +25,18 @@ func (e *Epoch) computePrior(reader *vectorReader, seed *grouping.Seed, group *G
 		// The noise of new data averages out over the rounds.
 		prior.NoiseRatio = measureNoiseRatio(seed) * group.Check.EstimateRepeatingShare()
 	}
-	terms, ownShare := e.listTrunkTerms(seed.ID)
+	if reader.err == nil && e.predictModel(reader.ctx, prior, fit, seed.ID, true) != nil {
+		reader.err = e.predictModel(reader.ctx, prior, fit, seed.ID, false)
+	}
+	return prior
+}
+
+// predictModel sets the Prediction and the Share of the prior of the group id.
+func (e *Epoch) predictModel(ctx context.Context, prior *optimizer.Prior, fit grouping.Prior, id uint64, usesStoredTrunk bool) error {
+	terms, ownShare := e.listTrunkTerms(id, usesStoredTrunk)
 	if ownShare *= fit.TrunkShare; 1-ownShare < minPriorShare {
-		prior.Prediction = slices.Clone(prior.Model)
-		return prior
+		prior.Prediction, prior.Share = slices.Clone(prior.Model), 0
+		return nil
 	}
 	for index := range terms {
 		terms[index].coefficient *= fit.TrunkShare
@@ -40,13 +48,14 @@ func (e *Epoch) computePrior(reader *vectorReader, seed *grouping.Seed, group *G
 			terms = append(terms, e.previous.newCandidateTerm(relative))
 		}
 	}
+	reader := vectorReader{ctx: ctx}
 	prior.Prediction, prior.Share = make([]float32, e.previous.Layout.ParameterCount), 1-ownShare
 	for _, term := range terms {
 		if term.coefficient != 0 {
 			reader.addVector(term.coefficient/prior.Share, term.model, prior.Prediction)
 		}
 	}
-	return prior
+	return reader.err
 }
 
 // measureNoiseRatio returns the variance of the group's signatures over the squared norm of their mean, or 0 if it has no signatures.

@@ -12,7 +12,7 @@ import (
 // and updates it in each epoch that releases. That mean omits the largest group, which subtracts its own part from
 // the trunk: if that is nearly all, the remainder would be the rounding error.
 //
-// The stored mean is only a cache. A release computes the trunk from the candidates if it is absent or outdated.
+// The stored mean is only a cache. A release computes the trunk from the candidates if it is absent, outdated or unreadable.
 
 // maxDirectGroupCount is the number of groups up to which a release reads no more models without a stored trunk.
 const maxDirectGroupCount = 6
@@ -34,8 +34,8 @@ func (s *State) findTrunk() (holder uint64, trunk *optimizer.Trunk) {
 	return 0, nil
 }
 
-// UpdatesTrunk reports whether the step of the group id may write the trunk, even if the group has no update.
-func (e *Epoch) UpdatesTrunk(id uint64) bool {
+// updatesTrunk reports whether the step of the group id may write the trunk, even if the group has no update.
+func (e *Epoch) updatesTrunk(id uint64) bool {
 	if len(e.isReleasePlanned) == 0 || e.previous.Privacy != nil {
 		return false
 	}
@@ -47,7 +47,7 @@ func (e *Epoch) UpdatesTrunk(id uint64) bool {
 
 // stepTrunk keeps the former trunk if a candidate is unreadable, since another group's loss must not stop this one.
 func (e *Epoch) stepTrunk(ctx context.Context, seed *grouping.Seed, group *Group) {
-	if !e.UpdatesTrunk(seed.ID) {
+	if !e.updatesTrunk(seed.ID) {
 		return
 	}
 	s, state := e.previous, seed.GetState().Optimizer
@@ -74,11 +74,11 @@ func (e *Epoch) stepTrunk(ctx context.Context, seed *grouping.Seed, group *Group
 }
 
 // listTrunkTerms returns the trunk without the part of the group id, and the coefficient of that part.
-func (e *Epoch) listTrunkTerms(id uint64) (terms []modelTerm, ownShare float64) {
+func (e *Epoch) listTrunkTerms(id uint64, usesStoredTrunk bool) (terms []modelTerm, ownShare float64) {
 	s := e.previous
 	holder, trunk := s.findTrunk()
 	isOutdated := func(member uint64) bool { return s.findCandidate(member, trunk.Version) == nil }
-	if trunk == nil || slices.ContainsFunc(trunk.Groups, isOutdated) {
+	if !usesStoredTrunk || trunk == nil || slices.ContainsFunc(trunk.Groups, isOutdated) {
 		for _, term := range e.getHierarchy().Trunk {
 			if term.Group == id {
 				ownShare = term.Coefficient

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -45,7 +46,7 @@ func (c *training) expectTrunk(state *State, members []grouping.Term) {
 	epoch, reader := c.planEpoch(nil), &vectorReader{ctx: c.t.Context()}
 	for id := range c.Groups {
 		actual, expected := make([]float32, trainingParameterCount), make([]float32, trainingParameterCount)
-		terms, ownShare := epoch.listTrunkTerms(id)
+		terms, ownShare := epoch.listTrunkTerms(id, true)
 		for _, term := range terms {
 			reader.addVector(term.coefficient/(1-ownShare), term.model, actual)
 		}
@@ -90,6 +91,24 @@ func TestExactlyOneGroupStoresTheTrunk(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventMerge, Group: successor - 1, Successor: successor})
 		c.trainGroups(20)
 	}
+}
+
+type unreadableTrunk struct{}
+
+func (unreadableTrunk) ReadValues(context.Context) ([]float32, error) {
+	return nil, errors.New("the blob is lost")
+}
+
+func TestUnreadableTrunkStopsNoRelease(t *testing.T) {
+	c := newManyGroups(t)
+	holder, _ := c.findTrunk()
+	c.Groups[holder].Vectors[trunkModel] = unreadableTrunk{}
+	ids := slices.Collect(maps.Keys(c.Groups))
+	c.trainGroups(ids...)
+	for _, id := range ids {
+		require.True(t, c.Groups[id].ReleasedVersion == c.Version, "group %d has not released", id)
+	}
+	require.True(t, len(c.readVector(holder, trunkModel)) == trainingParameterCount, "the trunk was not replaced")
 }
 
 // countedVector counts its reads.

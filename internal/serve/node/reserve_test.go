@@ -37,8 +37,10 @@ func TestEpochOfSuspendedTaskDoesNotStall(t *testing.T) {
 		}
 		require.True(c, measureFlush() < maxDuration, "an epoch stalls before the suspension")
 		younger.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"grouping":{"min_release_clients":2}}`)})
+		state := older.getCoordinator(1).Catalog.GetLoaded()
+		olderEpochBytes := state.GetFootprint().BoundEpochBytes(len(state.Groups), 1)
 		for id := range c.nodes {
-			c.setFreeBytes(id, older.getCoordinator(id).Capacity.Reserve.GetLedgerBytes()+32<<20)
+			c.setFreeBytes(id, older.getCoordinator(id).Capacity.Reserve.GetLedgerBytes()+olderEpochBytes)
 			require.True(c, younger.getCoordinator(id).Capacity.Reserve.IsSuspended(), "node %d has not suspended the younger task", id)
 		}
 		// The first epoch may take longer to detect the shortage.
