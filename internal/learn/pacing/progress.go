@@ -9,6 +9,9 @@ const (
 	worthwhileGain = 0.005
 	// minUpdateCount is the number of updates without such a gain after which a group has converged. It exempts small tasks.
 	minUpdateCount = 500
+	// A gap between trials counts for at most maxGapSeconds, or the time before it if that is longer.
+	// The day of a community that trains at night is no evidence of convergence, and neither is an outage.
+	maxGapSeconds = 3600
 )
 
 // RecordTrial returns the progress after a trial that ended at now, when the group had released updateCount updates.
@@ -18,11 +21,12 @@ const (
 // grow only with the logarithm of that time, whatever the fleet's own pace.
 func (p *Progress) RecordTrial(gain float64, updateCount uint64, now float64) *Progress {
 	if p == nil || p.Gain+gain >= worthwhileGain || updateCount < p.FirstUpdateCount {
-		return &Progress{StartedAt: now, FirstUpdateCount: updateCount}
+		return &Progress{LastTrialAt: now, FirstUpdateCount: updateCount}
 	}
-	next := &Progress{StartedAt: p.StartedAt, FirstUpdateCount: p.FirstUpdateCount, Gain: p.Gain + gain}
+	next := &Progress{LastTrialAt: now, FirstUpdateCount: p.FirstUpdateCount, Gain: p.Gain + gain}
+	next.ActiveSeconds = p.ActiveSeconds + min(now-p.LastTrialAt, max(p.ActiveSeconds, maxGapSeconds))
 	if updateCount-p.FirstUpdateCount >= minUpdateCount {
-		next.IntervalSeconds = min(now-p.StartedAt, api.RefreshIntervalSeconds)
+		next.IntervalSeconds = min(next.ActiveSeconds, api.RefreshIntervalSeconds)
 	}
 	return next
 }

@@ -24,15 +24,17 @@ const (
 // Progress describes a group's trials since its loss last fell by a worthwhile amount. Times are task time in seconds.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The time, and the group's count of released updates, at that point.
-	StartedAt        float64 `protobuf:"fixed64,1,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	FirstUpdateCount uint64  `protobuf:"varint,2,opt,name=first_update_count,json=firstUpdateCount,proto3" json:"first_update_count,omitempty"`
+	// The group's count of released updates at that point.
+	FirstUpdateCount uint64 `protobuf:"varint,2,opt,name=first_update_count,json=firstUpdateCount,proto3" json:"first_update_count,omitempty"`
 	// The sum of the relative loss gains since then.
 	Gain float64 `protobuf:"fixed64,3,opt,name=gain,proto3" json:"gain,omitempty"`
 	// The time for which a client waits after its update.
 	IntervalSeconds float64 `protobuf:"fixed64,4,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The time of the last trial, and the time since that point in which the group was active.
+	LastTrialAt   float64 `protobuf:"fixed64,5,opt,name=last_trial_at,json=lastTrialAt,proto3" json:"last_trial_at,omitempty"`
+	ActiveSeconds float64 `protobuf:"fixed64,6,opt,name=active_seconds,json=activeSeconds,proto3" json:"active_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -65,13 +67,6 @@ func (*Progress) Descriptor() ([]byte, []int) {
 	return file_internal_learn_pacing_state_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Progress) GetStartedAt() float64 {
-	if x != nil {
-		return x.StartedAt
-	}
-	return 0
-}
-
 func (x *Progress) GetFirstUpdateCount() uint64 {
 	if x != nil {
 		return x.FirstUpdateCount
@@ -93,17 +88,31 @@ func (x *Progress) GetIntervalSeconds() float64 {
 	return 0
 }
 
+func (x *Progress) GetLastTrialAt() float64 {
+	if x != nil {
+		return x.LastTrialAt
+	}
+	return 0
+}
+
+func (x *Progress) GetActiveSeconds() float64 {
+	if x != nil {
+		return x.ActiveSeconds
+	}
+	return 0
+}
+
 var File_internal_learn_pacing_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_pacing_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/learn/pacing/state.proto\x12\vacfl.pacing\"\x96\x01\n" +
-	"\bProgress\x12\x1d\n" +
-	"\n" +
-	"started_at\x18\x01 \x01(\x01R\tstartedAt\x12,\n" +
+	"!internal/learn/pacing/state.proto\x12\vacfl.pacing\"\xc8\x01\n" +
+	"\bProgress\x12,\n" +
 	"\x12first_update_count\x18\x02 \x01(\x04R\x10firstUpdateCount\x12\x12\n" +
 	"\x04gain\x18\x03 \x01(\x01R\x04gain\x12)\n" +
-	"\x10interval_seconds\x18\x04 \x01(\x01R\x0fintervalSecondsB,Z*github.com/acfl/acfl/internal/learn/pacingb\x06proto3"
+	"\x10interval_seconds\x18\x04 \x01(\x01R\x0fintervalSeconds\x12\"\n" +
+	"\rlast_trial_at\x18\x05 \x01(\x01R\vlastTrialAt\x12%\n" +
+	"\x0eactive_seconds\x18\x06 \x01(\x01R\ractiveSecondsJ\x04\b\x01\x10\x02B,Z*github.com/acfl/acfl/internal/learn/pacingb\x06proto3"
 
 var (
 	file_internal_learn_pacing_state_proto_rawDescOnce sync.Once
