@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -14,6 +15,9 @@ const (
 
 // RateMeter is an exponential moving average of a rate. It is safe for concurrent use, and its zero value is ready.
 type RateMeter struct {
+	// timeConstant defaults to loadTimeConstant.
+	timeConstant time.Duration
+
 	mutex      sync.Mutex
 	updateTime time.Time
 	rate       float64
@@ -23,9 +27,9 @@ type RateMeter struct {
 func (m *RateMeter) AddCount(count int) float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	now := time.Now()
-	decay := math.Exp(-now.Sub(m.updateTime).Seconds() / loadTimeConstant.Seconds())
-	m.updateTime, m.rate = now, m.rate*decay+float64(count)/loadTimeConstant.Seconds()
+	now, seconds := time.Now(), cmp.Or(m.timeConstant, loadTimeConstant).Seconds()
+	decay := math.Exp(-now.Sub(m.updateTime).Seconds() / seconds)
+	m.updateTime, m.rate = now, m.rate*decay+float64(count)/seconds
 	return m.rate
 }
 

@@ -89,10 +89,7 @@ func (o *outbound) addCall(call *pendingCall, m Method) uint64 {
 	o.lastCallID++
 	callID := o.lastCallID
 	if m.Background {
-		callID |= backgroundCallFlag | uint64(m.periodIndex)<<periodIndexShift
-	}
-	if m.Broadcast {
-		callID |= broadcastCallFlag
+		callID |= backgroundCallFlag
 	}
 	if m.HasLargeReply {
 		callID |= largeReplyCallFlag

@@ -53,7 +53,6 @@ func runWithBulkCalls(t *testing.T, node *transport.Transport, test func()) {
 
 func TestBackgroundCallsShareOneRateOnlyBesideBulkCalls(t *testing.T) {
 	runWithPair(t, func(t *testing.T, _ *memnet.Network, first, _ *transport.Transport) {
-		first.BeginBackgroundPeriod(1)
 		expectEcho(t, first, backgroundEchoMethod, oneSecondBytes/8, 0, maxUnpacedDuration)
 		runWithBulkCalls(t, first, func() {
 			var calls sync.WaitGroup
@@ -65,31 +64,6 @@ func TestBackgroundCallsShareOneRateOnlyBesideBulkCalls(t *testing.T) {
 				synctest.Wait()
 			}
 			calls.Wait()
-			// The rate has doubled once.
-			time.Sleep(transport.SteadyPacingDuration + 1700*time.Millisecond)
-			expectEcho(t, first, backgroundEchoMethod, oneSecondBytes/4, 110*time.Millisecond, 140*time.Millisecond)
-		})
-	})
-}
-
-func TestSlowdownLowersTheRateAndDelaysItsRise(t *testing.T) {
-	runWithPair(t, func(t *testing.T, _ *memnet.Network, first, _ *transport.Transport) {
-		first.BeginBackgroundPeriod(2)
-		time.Sleep(transport.SteadyPacingDuration + 2*time.Second)
-		runWithBulkCalls(t, first, func() {
-			expectEcho(t, first, backgroundEchoMethod, oneSecondBytes/8, 220*time.Millisecond, 300*time.Millisecond)
-		})
-	})
-}
-
-func TestHeavyLoadLowersTheRateOfAllButBroadcastCalls(t *testing.T) {
-	runWithPair(t, func(t *testing.T, _ *memnet.Network, first, _ *transport.Transport) {
-		first.RecordClientBytes(oneSecondBytes)
-		first.BeginBackgroundPeriod(1)
-		broadcastMethod := transport.Method{Name: bulkEchoMethod.Name, Background: true, Broadcast: true}
-		runWithBulkCalls(t, first, func() {
-			expectEcho(t, first, broadcastMethod, oneSecondBytes/8, 110*time.Millisecond, 170*time.Millisecond)
-			expectEcho(t, first, backgroundEchoMethod, oneSecondBytes/8, 340*time.Millisecond, 420*time.Millisecond)
 		})
 	})
 }

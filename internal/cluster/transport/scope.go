@@ -3,40 +3,31 @@ package transport
 import (
 	"context"
 	"fmt"
-	"math"
 	"strings"
 	"sync"
 )
 
 // scope is a namespace of call methods with its own lifetime. The nil scope is that of the Transport itself.
 type scope struct {
-	prefix      string
-	periodIndex uint8
-	ctx         context.Context
-	cancel      context.CancelFunc
+	prefix string
+	ctx    context.Context
+	cancel context.CancelFunc
 	// mutex orders the start of a handler against close.
 	mutex    sync.RWMutex
 	handlers sync.WaitGroup
 }
 
 // NewScope returns a Transport that shares the connections of t. Its calls reach only the handlers of the
-// scopes with the same number, and its Background calls are paced separately. One-way messages have no scope.
+// scopes with the same number. One-way messages have no scope.
 func (t *Transport) NewScope(number uint64) *Transport {
-	s := &scope{prefix: fmt.Sprintf("%d/", number), periodIndex: uint8(1 + number%math.MaxUint8)}
+	s := &scope{prefix: fmt.Sprintf("%d/", number)}
 	s.ctx, s.cancel = context.WithCancel(t.ctx)
 	return &Transport{endpoint: t.endpoint, scope: s}
 }
 
-func (s *scope) getPeriodIndex() uint8 {
-	if s == nil {
-		return 0
-	}
-	return s.periodIndex
-}
-
 func (s *scope) qualifyMethod(m Method) Method {
 	if s != nil {
-		m.Name, m.periodIndex = s.prefix+m.Name, s.periodIndex
+		m.Name = s.prefix + m.Name
 	}
 	return m
 }

@@ -27,17 +27,3 @@ func TestScopeHasItsOwnHandlersAndLifetime(t *testing.T) {
 		require.Value(first.NewScope(11).Call(t.Context(), 2, echoMethod))
 	})
 }
-
-func TestPeriodOfOneScopeDoesNotResetTheRateOfAnother(t *testing.T) {
-	runWithPair(t, func(t *testing.T, _ *memnet.Network, first, second *transport.Transport) {
-		scope := first.NewScope(1)
-		second.NewScope(1).Handle(backgroundEchoMethod, echoRequest)
-		first.BeginBackgroundPeriod(1)
-		runWithBulkCalls(t, first, func() {
-			time.Sleep(transport.SteadyPacingDuration + 2*time.Second)
-			scope.BeginBackgroundPeriod(1)
-			expectEcho(t, first, backgroundEchoMethod, oneSecondBytes/4, 110*time.Millisecond, 150*time.Millisecond)
-			expectEcho(t, scope, backgroundEchoMethod, oneSecondBytes/4, 220*time.Millisecond, 300*time.Millisecond)
-		})
-	})
-}

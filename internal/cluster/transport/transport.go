@@ -74,13 +74,8 @@ type Method struct {
 	Bulk bool
 	// Background calls are large, and no client waits for them. They have their own connections, and are paced.
 	Background bool
-	// Broadcast marks a Background method that sends the same large body to every peer. It has a rate of its own.
-	Broadcast bool
 	// HasLargeReply lets the reply exceed MaxBodyBytes. It is for a method whose reply grows with the model or the load.
 	HasLargeReply bool
-
-	// periodIndex selects the pacer's period for a Background call.
-	periodIndex uint8
 }
 
 // Handler serves one call in its own goroutine. It owns request, and may keep
