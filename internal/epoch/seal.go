@@ -74,9 +74,10 @@ func (d *driver) getMinEpochDuration() time.Duration {
 func (d *driver) buildSeal(ctx context.Context, view *ledger.View, countedTime time.Time) (*ledgerpb.Seal, error) {
 	seal := &ledgerpb.Seal{Epoch: view.GetOpenEpoch(), ElapsedMilliseconds: uint64(countedTime.Sub(d.countedTime).Milliseconds())}
 	limitElapsed := func(milliseconds uint64) uint64 { return milliseconds }
+	state := d.Catalog.GetLoaded()
 	if view.IsPrivate() {
-		state, err := d.loadBaseState(ctx, view, listDiscards(view))
-		if err != nil {
+		var err error
+		if state, err = d.loadBaseState(ctx, view, listDiscards(view)); err != nil {
 			return nil, err
 		}
 		if limitElapsed = state.LimitElapsedMilliseconds; !countedTime.Equal(d.countedTime) {
@@ -92,6 +93,9 @@ func (d *driver) buildSeal(ctx context.Context, view *ledger.View, countedTime t
 		}
 	}
 	seal.ElapsedMilliseconds = limitElapsed(seal.ElapsedMilliseconds)
-	_ = d.listHeldGroups // Long epochs hold no update. Run them with an epoch_interval of 30 s.
+	// A catalog with a lost blob cannot be loaded until a discard, which needs a sealed epoch.
+	if state != nil {
+		seal.HeldGroups = d.listHeldGroups(view, state, seal)
+	}
 	return seal, nil
 }

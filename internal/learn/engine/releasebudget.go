@@ -34,6 +34,8 @@ func (e *Epoch) planReleases() {
 	for _, id := range slices.Sorted(maps.Keys(s.Groups)) {
 		switch batch := e.batches[id]; {
 		case !batch.IsReleasable() && !batch.NeedsPrediction():
+		case len(e.batchIndexes[id]) > 0:
+			e.isReleasePlanned[id] = true
 		default:
 			idleIDs = append(idleIDs, id)
 		}
@@ -43,9 +45,7 @@ func (e *Epoch) planReleases() {
 		return max(s.Groups[id].Check.CandidateVersion, s.Groups[id].Check.BudgetedVersion)
 	}
 	slices.SortStableFunc(idleIDs, func(left, right uint64) int { return cmp.Compare(getLastVersion(left), getLastVersion(right)) })
-	// Each group is released once in five minutes. The others rewrite their buffers.
-	maxCount := max(s.countMaxIdleReleases(), int(float64(len(s.Groups))*(e.taskTime-s.TaskTime)/300)+1)
-	for _, id := range idleIDs[:min(len(idleIDs), maxCount)] {
+	for _, id := range idleIDs[:min(len(idleIDs), s.countMaxIdleReleases())] {
 		e.isReleasePlanned[id] = true
 	}
 }
