@@ -1,34 +1,25 @@
 package epoch
 
 import (
-	"cmp"
-	"encoding/binary"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/storage/placement"
 )
 
-// assignSeeds returns the seeds of each owner, in the order of seeds. Only the previous owner of a group holds its
-// vectors whole, so a seed should keep its owner when the leader, the other seeds or the other owners change.
+// assignSeeds returns the seeds of each owner, in the order of seeds. Only the previous owner of a group has its
+// vectors in its cache, so a seed should keep its owner when the leader, the other seeds or the other owners change.
 // This is rendezvous hashing with bounded loads: each seed takes the first owner in its own order that is not full.
 func assignSeeds(seeds, owners []uint64) map[uint64][]uint64 {
 	assigned, capacity := map[uint64][]uint64{}, (len(seeds)+len(owners)-1)/len(owners)
 	candidates := slices.Clone(owners)
 	for _, seed := range seeds {
-		owner := slices.MaxFunc(candidates, func(left, right uint64) int {
-			return cmp.Compare(computeAffinity(seed, left), computeAffinity(seed, right))
-		})
+		owner := placement.RankNodes(seed, candidates)[0]
 		if assigned[owner] = append(assigned[owner], seed); len(assigned[owner]) == capacity {
 			candidates = slices.DeleteFunc(candidates, func(node uint64) bool { return node == owner })
 		}
 	}
 	return assigned
-}
-
-func computeAffinity(seed, node uint64) uint64 {
-	return xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, seed), node)
 }
 
 // assignOwners spreads the groups and the spares separately, because a spare has no model.

@@ -20,11 +20,26 @@ type scheduleResult struct {
 	maxHeldCount, maxOwnerStepCount  int
 }
 
+// assignOwners returns the owner of each group.
+func (r scheduleRun) assignOwners() map[uint64]uint64 {
+	ids, owners := make([]uint64, max(r.groupCount, r.ownerCount)), map[uint64]uint64{}
+	for index := range ids {
+		ids[index] = uint64(index + 1)
+	}
+	for owner, groups := range assignSeeds(ids[:r.groupCount], ids[:r.ownerCount]) {
+		for _, group := range groups {
+			owners[group] = owner
+		}
+	}
+	return owners
+}
+
 func (r scheduleRun) simulateEpochs(t require.TestingT, durationSeconds float64) (result scheduleResult) {
 	var harmonicSum float64
 	for rank := range r.groupCount {
 		harmonicSum += 1 / float64(rank+1)
 	}
+	owners := r.assignOwners()
 	s, backlogs, arrivedCounts := newScheduler(), map[uint64]*backlog{}, make([]float64, r.groupCount)
 	limits := sealLimits{
 		modelBytes: r.modelBytes, uploadedBytes: r.uploadBytes * r.updatesPerSecond * r.intervalSeconds, elapsedSeconds: r.intervalSeconds,
@@ -35,7 +50,7 @@ func (r scheduleRun) simulateEpochs(t require.TestingT, durationSeconds float64)
 			arrivedCounts[rank] += r.updatesPerSecond * r.intervalSeconds / float64(rank+1) / harmonicSum
 			group, count := uint64(rank+1), int(arrivedCounts[rank])
 			if arrivedCounts[rank] -= float64(count); backlogs[group] == nil && count > 0 {
-				backlogs[group] = &backlog{group: group, owner: computeAffinity(group, 0) % uint64(r.ownerCount)}
+				backlogs[group] = &backlog{group: group, owner: owners[group]}
 			}
 			if b := backlogs[group]; b != nil {
 				b.updateCount, b.waitedSeconds = b.updateCount+count, b.waitedSeconds+r.intervalSeconds
@@ -99,7 +114,8 @@ func TestScheduleHoldsAboutTheFewestUpdatesForItsSteps(t *testing.T) {
 
 		r.maxHeldCount = result.maxHeldCount * 3 / 4
 		limited := r.simulateEpochs(t, 3600)
-		require.True(t, limited.maxHeldCount <= r.maxHeldCount, "%+v holds %d updates", r, limited.maxHeldCount)
+		// The limit on the steps of one epoch can leave a part of its updates to the next.
+		require.True(t, limited.maxHeldCount <= r.maxHeldCount+int(r.updatesPerSecond*r.intervalSeconds/4), "%+v holds %d updates", r, limited.maxHeldCount)
 	}
 }
 

@@ -34,6 +34,7 @@ func listMutations() []mutation {
 		{"no fsync of the log", verify.CheckRecovery, "kill-all", 60, bothSizes},
 		{"no fsync of payloads and blobs", verify.CheckRecovery, "kill-all", 60, bothSizes},
 		{"early collection", verify.CheckRecovery, "kill-leader", 180, bothSizes},
+		{"held payloads are collected", verify.CheckRecovery, "kill-leader", 40, fiveNodes},
 		{"no deduplication", verify.CheckMarkWeights, "kill-leader", 60, fiveNodes},
 		{"refusal of an accepted update", verify.CheckRefusedUpdates, "kill-leader", 20, fiveNodes},
 		{"local reads", verify.CheckReads, "flapping-partition", 120, fiveNodes},
@@ -86,6 +87,8 @@ func (m mutation) expectDetection(t *testing.T, binary string, nodeCount int) {
 	testName := "TestSchedule"
 	if m.faults == "" {
 		testName = "TestSplitOfGroupWithBufferedUpdates"
+	} else if strings.HasPrefix(m.name, "held ") {
+		testName = "TestScheduleWithHeldUpdates"
 	}
 	// Many of the bugs take effect only at a merge or a split, or when the version changes during a fault.
 	command := exec.CommandContext(t.Context(), binary, "-test.run=^"+testName+"$", "-seeds=1", fmt.Sprint("-first-seed=", *firstSeed),
