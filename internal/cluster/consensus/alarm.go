@@ -9,6 +9,7 @@ const (
 	promotionAlarm
 	stateHashAlarm
 	lagAlarm
+	degradedAlarm
 	historyConflictAlarm
 	divergedStoreAlarm
 )

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/bits"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,8 +14,6 @@ import (
 )
 
 const (
-	// maxSlowDiskScore is in heartbeat intervals; see checkLeaderDisk.
-	maxSlowDiskScore = 30
 	// acceleratedTickCount divides the election timeout; see tickRaft.
 	acceleratedTickCount = 4
 	// A leader whose messages arrived in busyContactTicks of the last 64 ticks is suspected after suspicionTicks without one.
@@ -42,7 +41,6 @@ type leadership struct {
 	leaderContacts    uint64
 	lastHeartbeatTick uint64
 	lastNonLeaderTick uint64
-	slowDiskScore     int
 	// isLeaderUnreachable is sampled in each heartbeat interval. Heartbeats can arrive although this node cannot dial the leader.
 	isLeaderUnreachable bool
 }
@@ -213,17 +211,19 @@ func (l *leadership) stepDown(successor uint64) {
 	}
 }
 
-// checkLeaderDisk transfers leadership away from a disk that is persistently
-// slower than the quorum's. Followers commit without it, but the leader cannot
-// apply, which delays its own work. The test is relative, so that disks that
-// are all slow cause no transfers.
-func (l *leadership) checkLeaderDisk(isSlow bool) {
-	if !isSlow || !l.isLeader() || l.raft.BasicStatus().GetCommit() <= l.store.GetLastPosition().Index {
-		l.slowDiskScore = max(l.slowDiskScore-1, 0)
-	} else if l.slowDiskScore++; l.slowDiskScore >= maxSlowDiskScore {
-		l.slowDiskScore = 0
-		l.options.Logger.Warn("transferring leadership because the local disk is slower than the quorum's")
-		l.beginTransfer()
+// transferToFastest starts a transfer to the voter with recent contact that reports the lowest latency.
+func (l *leadership) transferToFastest() {
+	var successor uint64
+	var minLatency time.Duration
+	l.visitLivePeers(func(raftID uint64, progress tracker.Progress) {
+		latency := l.options.Transport.GetLatencyReport(extractNodeID(raftID)).Latency
+		isCurrent := !progress.IsLearner && progress.State == tracker.StateReplicate && l.hasRecentContact(raftID)
+		if isCurrent && (successor == raft.None || latency < minLatency) {
+			successor, minLatency = raftID, latency
+		}
+	})
+	if successor != raft.None {
+		l.raft.TransferLeader(successor)
 	}
 }
 

@@ -56,6 +56,8 @@ type logWriter struct {
 	worker[appendJob, []appendJob]
 	// retainedBytes is the size of the applied entries that are still in the log.
 	retainedBytes uint64
+	// busySeconds and squaredSeconds sum the durations of the groups that have finished since takeMeanDuration.
+	busySeconds, squaredSeconds float64
 }
 
 func newLogWriter(c *core) *logWriter {
@@ -64,7 +66,22 @@ func newLogWriter(c *core) *logWriter {
 	return w
 }
 
-func (w *logWriter) isSlow() bool { return w.isBusy && time.Since(w.busySince) > w.heartbeatInterval }
+func (w *logWriter) finishGroup() {
+	seconds := time.Since(w.busySince).Seconds()
+	w.isBusy, w.busySeconds, w.squaredSeconds = false, w.busySeconds+seconds, w.squaredSeconds+seconds*seconds
+}
+
+// takeMeanDuration returns the mean of the groups that have finished since the previous call, or else the age of the current one.
+// Each group is weighted by its duration, so those without a sync hardly count.
+func (w *logWriter) takeMeanDuration() (duration time.Duration) {
+	if w.busySeconds > 0 {
+		duration = time.Duration(w.squaredSeconds / w.busySeconds * float64(time.Second))
+	} else if w.isBusy {
+		duration = time.Since(w.busySince)
+	}
+	w.busySeconds, w.squaredSeconds = 0, 0
+	return duration
+}
 
 func (w *logWriter) queueTask(task func() error) {
 	w.queue = append(w.queue, appendJob{task: task})

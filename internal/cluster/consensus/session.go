@@ -26,6 +26,7 @@ type session struct {
 	reads            *readQueue
 	leadership       *leadership
 	lag              *lagMeter
+	outliers         *outlierDetector
 	history          *historyChecker
 	recovery         *recovery
 	reconfigurer     *reconfigurer
@@ -48,6 +49,7 @@ func newSession(r *Replica, opened *store.Store, contents *store.Contents, isTru
 		snapshotSender: &snapshotSender{core: c},
 	}
 	s.leadership = &leadership{core: c, outbox: s.outbox, contactTicks: map[uint64]uint64{}}
+	s.outliers = &outlierDetector{core: c, log: s.log, leadership: s.leadership}
 	s.applier = &applier{core: c, hashes: &s.auditor.hashes}
 	s.reads = &readQueue{core: c, leadership: s.leadership, wake: make(chan struct{}, 1)}
 	s.history = &historyChecker{core: c, conflicts: map[uint64]uint64{}}
@@ -149,7 +151,9 @@ func (s *session) handleTick() {
 	s.proposals.requeueSentBefore(deadline)
 	s.reads.retryIfSentBefore(deadline)
 	s.lag.measureLag()
-	s.leadership.checkLeaderDisk(s.log.isSlow())
+	if s.tickCount%electionTicks == 0 {
+		s.outliers.finishWindow()
+	}
 	s.reconfigurer.retryJointExit()
 	s.log.compactLog()
 }
@@ -252,7 +256,7 @@ func (s *session) runAfterAppends(task func() error) {
 
 // finishAppend releases the acknowledgments and votes that waited for jobs.
 func (s *session) finishAppend(jobs []appendJob) {
-	s.log.isBusy = false
+	s.log.finishGroup()
 	for _, job := range jobs {
 		for _, response := range job.message.GetResponses() {
 			s.routeMessage(response)

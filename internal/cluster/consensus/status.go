@@ -31,7 +31,8 @@ type Health struct {
 	LeaderID uint64
 	// LeaderlessSince is zero while there is a leader that this node can call.
 	LeaderlessSince time.Time
-	// IsLagging is true if a committed entry recently waited over maxLagIntervals, by default a second, to be applied here.
+	// IsLagging is true if a committed entry recently waited over maxLagIntervals, by default a second, to be applied here,
+	// or if this node is persistently far slower than its peers.
 	IsLagging bool
 }
 
@@ -134,7 +135,7 @@ func (s *session) publishState() {
 	s.leadership.updateLeadership(&status)
 	next := view{
 		session: s, state: s.computeState(), leaderNodeID: extractNodeID(status.Lead), term: status.GetTerm(),
-		membership: s.membership, leadership: s.leadership.termContext, isLagging: s.lag.isLagging(),
+		membership: s.membership, leadership: s.leadership.termContext, isLagging: s.lag.isLagging() || s.outliers.isDegraded,
 		isLeaderUnreachable: s.leadership.isLeaderUnreachable,
 	}
 	if len(s.alarms.texts) > 0 {

@@ -54,11 +54,6 @@ func (t *Transport) EndRequest() {
 	t.requests.activeCount--
 }
 
-// encodePing returns a ping, whose call ID is this node's requests a second.
-func (t *Transport) encodePing() []byte {
-	return encodeFrame(kindPing, uint64(t.requests.rate.GetRate()), "")
-}
-
 // recordRequestRate updates the flush interval from the ping of the peer peerID.
 func (t *Transport) recordRequestRate(peerID, requestsPerSecond uint64) {
 	peers, clusterRate := *t.peers.Load(), t.requests.rate.GetRate()

@@ -89,20 +89,21 @@ func (t *Transport) serveConnection(raw net.Conn) {
 // the dialer would otherwise time out, close the connection and send the same frame again.
 func (in *inbound) reportProgress() {
 	if time.Since(in.lastPongTime) >= suspectTicks*in.transport.tickInterval {
-		in.sendPong()
+		in.sendPong(0)
 	}
 }
 
-func (in *inbound) sendPong() {
+func (in *inbound) sendPong(callID uint64) {
 	in.lastPongTime = time.Now()
-	in.tryEnqueueFrame(encodeFrame(kindPong, 0, ""))
+	in.tryEnqueueFrame(encodeFrame(kindPong, callID, ""))
 }
 
 func (in *inbound) dispatchFrame(received frame) error {
 	switch received.kind {
 	case kindPing:
-		in.transport.recordRequestRate(in.remote.nodeID, received.callID)
-		in.sendPong()
+		callID, err := in.transport.recordPing(in.remote.nodeID, received)
+		in.sendPong(callID)
+		return err
 	case kindMessage:
 		in.transport.deliverMessage(in.remote.nodeID, received.method, received.body)
 	case kindCancel:

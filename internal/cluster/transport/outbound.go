@@ -67,6 +67,7 @@ func (o *outbound) runConnection(kind connectionKind) {
 func (o *outbound) dispatchFrame(received frame) error {
 	switch received.kind {
 	case kindPong:
+		o.peer.recordPong(received.callID)
 	case kindReply, kindError:
 		if call := o.removeCall(received.callID); call != nil {
 			call.lastFrame <- received

@@ -63,6 +63,7 @@ type peer struct {
 	redial      chan struct{}
 	// requestsPerSecond is from the peer's latest ping.
 	requestsPerSecond atomic.Uint64
+	latency           latencyMeter
 
 	mutex sync.Mutex
 	state peerState
@@ -135,7 +136,7 @@ func (p *peer) checkLane(lane *outbound, isControl, isPingDue bool) {
 		p.transport.logRateLimited("replacing a hung peer connection", "peer", p.id, "is_control", isControl, "error", err)
 		lane.fail(err)
 	case isPingDue || isControl && silentTicks > busyPingTicks:
-		lane.tryEnqueueFrame(p.transport.encodePing())
+		lane.tryEnqueueFrame(p.transport.encodePing(isControl))
 	}
 }
 

@@ -107,6 +107,8 @@ type endpoint struct {
 	load          RateMeter
 	requests      requestMeter
 	flushInterval atomic.Int64 // a time.Duration
+	startTime     time.Time
+	report        atomic.Pointer[LatencyReport]
 
 	controlHandlerBytes, bulkHandlerBytes *semaphore.Weighted
 	// The keys are method names.
@@ -146,6 +148,7 @@ func New(options Options) (*Transport, error) {
 	t := &Transport{endpoint: &endpoint{
 		options:             options,
 		tickInterval:        options.ElectionTimeout / ticksPerElectionTimeout,
+		startTime:           time.Now(),
 		processKey:          rand.Text(),
 		pacer:               newPacer(),
 		warningLimiter:      rate.Sometimes{Interval: warningInterval},
@@ -154,6 +157,7 @@ func New(options Options) (*Transport, error) {
 	}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[uint64]*peer{})
+	t.SetLatencyReport(LatencyReport{})
 	t.metrics = newMetrics(t)
 	return t, nil
 }

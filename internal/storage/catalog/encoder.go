@@ -42,7 +42,9 @@ func (s *Store) listEncoders(state *State, name string) []uint64 {
 		return []uint64{s.bodies.nodeID}
 	}
 	voters := placement.RankNodes(state.releasedModels[getNameStem(name)].group, state.View.Control.Voters)
-	voters = slices.DeleteFunc(voters, func(node uint64) bool { return !s.bodies.peers.IsReachable(node) })
+	voters = slices.DeleteFunc(voters, func(node uint64) bool {
+		return !s.bodies.peers.IsReachable(node) || s.bodies.peers.GetLatencyReport(node).IsDegraded
+	})
 	return voters[:min(len(voters), encoderCount)]
 }
 

@@ -138,7 +138,7 @@ func (c *conn) Write(data []byte) (int, error) {
 			p.waitUntil(p.writeDeadline)
 			continue
 		}
-		p.chunks = append(p.chunks, chunk{bytes.Clone(data[written : written+count]), time.Now().Add(c.network.drawDelay())})
+		p.chunks = append(p.chunks, chunk{bytes.Clone(data[written : written+count]), time.Now().Add(c.network.drawDelay(p.link))})
 		p.bufferedBytes += count
 		written += count
 		p.changed.Broadcast()

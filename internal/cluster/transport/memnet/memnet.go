@@ -32,6 +32,7 @@ type Network struct {
 	blockedLinks       map[link]bool
 	isolatedHosts      map[string]bool
 	bytesPerSecond     map[link]int
+	hostDelays         map[string]time.Duration
 	listeners          map[string]*listener
 	pipes              map[*pipe]struct{}
 	// healed is closed and replaced by Heal.
@@ -45,6 +46,7 @@ func New(seed uint64) *Network {
 		blockedLinks:   map[link]bool{},
 		isolatedHosts:  map[string]bool{},
 		bytesPerSecond: map[link]int{},
+		hostDelays:     map[string]time.Duration{},
 		listeners:      map[string]*listener{},
 		pipes:          map[*pipe]struct{}{},
 		healed:         make(chan struct{}),
@@ -61,6 +63,13 @@ func (n *Network) SetDelay(minDelay, maxDelay time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.minDelay, n.maxDelay = minDelay, max(minDelay, maxDelay)
+}
+
+// SetHostDelay adds delay to every later write from or to the host called name.
+func (n *Network) SetHostDelay(name string, delay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.hostDelays[name] = delay
 }
 
 // PartitionOneWay blocks traffic from the hosts in senders to those in receivers.
@@ -130,8 +139,8 @@ func (n *Network) isBlocked(l link) bool {
 }
 
 // drawDelay requires mutex.
-func (n *Network) drawDelay() time.Duration {
-	return n.minDelay + time.Duration(n.random.Int64N(int64(n.maxDelay-n.minDelay)+1))
+func (n *Network) drawDelay(l link) time.Duration {
+	return n.hostDelays[l.from] + n.hostDelays[l.to] + n.minDelay + time.Duration(n.random.Int64N(int64(n.maxDelay-n.minDelay)+1))
 }
 
 type host struct {
