@@ -82,3 +82,11 @@ func TestSamplesAndWorkFollowElapsedTime(t *testing.T) {
 			"%v s give %d samples and the work %v, expected those of %v s", seconds, count, work, expected)
 	}
 }
+
+func TestHugeCentroidDoesNotChangeOtherGroupsNeighbors(t *testing.T) {
+	g := newGenerator()
+	r := newTestRound(t, g.drawCommunity(8, 1e12), g.drawCommunity(8, 16), g.drawCommunity(8, 4), g.drawCommunity(8, 1), g.drawSamples(8, nil))
+	for _, group := range r.liveGroups[1:] {
+		require.True(t, slices.Equal(r.rankNeighbors(group), r.rankGroups(group.GetCentroid())), "the neighbors of group %d are out of order", group.ID)
+	}
+}

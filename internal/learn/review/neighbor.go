@@ -13,12 +13,13 @@ const relatedGroupCount = 32
 
 // measureDistances returns the squared distances between the centroids of groups.
 func measureDistances(groups []*grouping.Seed) matrix {
-	// A large common mean would cancel the precision of the products.
-	size := len(groups[0].GetCentroid())
-	offsets, center := newMatrix(len(groups), size), make([]float32, size)
-	for _, group := range groups {
-		tensor.Axpy(1/float32(len(groups)), group.GetCentroid(), center)
+	// A large common mean would cancel the precision of the products. So would a center that one huge centroid can move.
+	squaredNorms := make([]float64, len(groups))
+	for index, group := range groups {
+		squaredNorms[index] = float64(tensor.Dot(group.GetCentroid(), group.GetCentroid()))
 	}
+	center := groups[sortIndexes(squaredNorms)[(len(groups)-1)/2]].GetCentroid()
+	offsets := newMatrix(len(groups), len(center))
 	for index, group := range groups {
 		copy(offsets[index], group.GetCentroid())
 		tensor.Axpy(-1, center, offsets[index])
