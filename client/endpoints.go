@@ -27,6 +27,15 @@ const (
 	secondProbeTimeFactor = 8
 )
 
+type endpointHealth struct {
+	isDown bool
+	// hasFailedProbe is set if a probe has confirmed isDown, which alone ends transfers in progress. A failed request
+	// only steers new ones, because its cause can be its own connection.
+	hasFailedProbe bool
+	// probeDuration is that of the latest probe.
+	probeDuration time.Duration
+}
+
 type endpoint struct {
 	url string
 	// cost is the node's latest api.HeaderCost, or 0 if it has sent none.
@@ -34,9 +43,7 @@ type endpoint struct {
 
 	// The fields below are guarded by endpointPool.mutex.
 	inFlightCount int
-	isDown        bool
-	// hasFailedProbe is set if a probe, and not a request, caused isDown.
-	hasFailedProbe bool
+	endpointHealth
 	// isMisconfigured is set if the latest request failed on the node's certificate or URL scheme.
 	isMisconfigured bool
 	// nextProbeTime is the time until which isDown is taken as current.
@@ -124,8 +131,8 @@ func (p *endpointPool) releaseEndpoint(e *endpoint, succeeded bool, downTime tim
 }
 
 func (e *endpoint) setHealth(downTime time.Duration) {
-	e.isDown, e.hasFailedProbe = downTime > 0, false
-	e.isMisconfigured = e.isMisconfigured && e.isDown
+	e.isDown = downTime > 0
+	e.hasFailedProbe, e.isMisconfigured = e.hasFailedProbe && e.isDown, e.isMisconfigured && e.isDown
 	e.nextProbeTime = time.Now().Add(max(downTime, probeDelay))
 }
 
@@ -148,35 +155,27 @@ func (p *endpointPool) shouldFailOver(e *endpoint) bool {
 // If both fail, the cause may be the client's own link, which a transfer can saturate.
 func (p *endpointPool) confirmFailure(ctx context.Context, e *endpoint) bool {
 	p.refreshHealth(ctx, e)
-	for ctx.Err() == nil && p.shouldFailOver(e) {
+	for ctx.Err() == nil && p.getHealth(e).hasFailedProbe && p.shouldFailOver(e) {
 		other := p.acquireEndpoint(nil)
 		p.releaseEndpoint(other, false, 0)
-		startTime := time.Now()
-		if p.refreshHealth(ctx, other); p.isUp(other) {
+		p.expireHealth(other)
+		p.refreshHealth(ctx, other)
+		if health := p.getHealth(other); !health.isDown {
 			// The link's queue can have drained between the two probes.
-			p.repeatFailedProbe(ctx, e, secondProbeTimeFactor*time.Since(startTime))
-			return !p.isUp(e)
+			ctx, cancel := context.WithTimeout(ctx, secondProbeTimeFactor*health.probeDuration)
+			p.expireHealth(e)
+			p.refreshHealth(ctx, e)
+			cancel()
+			return p.getHealth(e).hasFailedProbe
 		}
 	}
 	return false
 }
 
-// repeatFailedProbe waits up to timeout for another probe of e, unless a request marked e down, which can have set a Retry-After.
-func (p *endpointPool) repeatFailedProbe(ctx context.Context, e *endpoint, timeout time.Duration) {
-	p.mutex.Lock()
-	if e.hasFailedProbe && e.probeDone == nil {
-		e.nextProbeTime = time.Time{}
-	}
-	p.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	p.refreshHealth(ctx, e)
-}
-
-func (p *endpointPool) isUp(e *endpoint) bool {
+func (p *endpointPool) getHealth(e *endpoint) endpointHealth {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return !e.isDown
+	return e.endpointHealth
 }
 
 // expireHealth makes a probe of e due, unless one is running.
@@ -210,7 +209,7 @@ func (p *endpointPool) startProbeIfDue(e *endpoint) {
 	e.probeDone = make(chan struct{})
 	dueTime := e.nextProbeTime
 	p.probes.Go(func() {
-		downTime := minDownTime
+		downTime, startTime := minDownTime, time.Now()
 		if p.isReady(e) {
 			downTime = 0
 		}
@@ -219,8 +218,8 @@ func (p *endpointPool) startProbeIfDue(e *endpoint) {
 		// The outcome of a request that ended during the probe is more recent evidence.
 		if e.nextProbeTime.Equal(dueTime) {
 			e.setHealth(downTime)
-			e.hasFailedProbe = e.isDown
 		}
+		e.hasFailedProbe, e.probeDuration = e.isDown && downTime > 0, time.Since(startTime)
 		close(e.probeDone)
 		e.probeDone = nil
 	})

@@ -6,10 +6,13 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -276,4 +279,32 @@ func TestProxyRefusalIsNotRetried(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "status 407") {
 		t.Errorf("error = %v, expected the proxy's status", err)
 	}
+}
+
+// A reset concerns one connection. The node passes its probes, so the transfers of other Clients must stay on it.
+func TestResetDoesNotCancelTransfersOfOtherClients(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		const clientCount = 30
+		var cancelCount atomic.Int32
+		h.setFault("/updates/", -1, func(w http.ResponseWriter, r *http.Request) error {
+			if !syncutil.Sleep(r.Context(), 20*time.Second) {
+				cancelCount.Add(1)
+				return r.Context().Err()
+			}
+			if strings.Contains(r.URL.Path, "client-0") && r.Method == http.MethodPut && time.Now().Second() < 30 {
+				return errConnectionReset
+			}
+			return h.serve(w, r)
+		})
+		var uploads sync.WaitGroup
+		for index := range clientCount {
+			c := require.Value(h.cluster.NewClient(fmt.Sprint("client-", index), ClientOptions{}))
+			uploads.Go(func() { require.Value(c.Upload(h.Context(), h.checkIn(c), h.newUpdate())) })
+			time.Sleep(100 * time.Millisecond)
+		}
+		uploads.Wait()
+		require.True(h, len(h.findRequests("client-0/updates")) > 1, "no upload was reset")
+		require.True(h, cancelCount.Load() == 0, "one reset cancelled %d transfers", cancelCount.Load())
+		h.assertAppliedCount(clientCount)
+	})
 }
