@@ -27,6 +27,8 @@ const (
 	// simulationEpochInterval leaves the epochs of the command's own cluster to the replay's flushes.
 	simulationEpochInterval = time.Hour
 	minEpochSeconds         = 1
+	// simulatedClientRequestsPerSecond allows for the compressed time.
+	simulatedClientRequestsPerSecond = 10_000
 )
 
 // simulation holds the settings that simulate and demo share.
@@ -138,6 +140,7 @@ func (s *simulation) runSimulation(ctx context.Context, w *workload.Workload, lo
 	if !s.isInProcess {
 		target, openErr := s.cluster.openTarget(ctx, func(c *config.Config) {
 			c.EpochInterval.Duration, c.Grouping = simulationEpochInterval, s.grouping
+			c.Limits.ClientRequestsPerSecond = simulatedClientRequestsPerSecond
 		})
 		if openErr != nil {
 			return openErr

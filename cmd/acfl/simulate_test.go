@@ -90,3 +90,14 @@ func TestSimulateRefusesInvalidFlagsBeforeItRuns(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestSimulatedFleetIsPacedUnlessTurnedOff(t *testing.T) {
+	flags := []any{"--communities", 1, "--dialects", 0, "--clients", 30, "--checkins", 2400, "--hours", 24, "--stale-share", 0}
+	unpaced, _ := runSmallSimulation(t, append(flags, "--in-process", "--no-pacing")...)
+	for _, backend := range [][]any{{"--in-process"}, {"--nodes", 1}} {
+		paced, output := runSmallSimulation(t, append(flags, backend...)...)
+		if unpaced.DeferredCount > 0 || paced.AppliedCount > unpaced.AppliedCount*9/10 || paced.MeanLoss > unpaced.MeanLoss+0.02 {
+			t.Errorf("expected at most 90%% of %d updates, and a loss near %.3f, with %v:\n%s", unpaced.AppliedCount, unpaced.MeanLoss, backend, output)
+		}
+	}
+}

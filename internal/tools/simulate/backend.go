@@ -36,7 +36,7 @@ type Answer struct {
 	// Deferral is empty if the client is invited.
 	Deferral     api.DeferralReason
 	DelaySeconds float64
-	// RequiresRefresh is set if a trial needs the client's report, or a rollback has withdrawn its model.
+	// RequiresRefresh is set if the client must check in without a signature, as when a trial needs its report.
 	RequiresRefresh bool
 }
 

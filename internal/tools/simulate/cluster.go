@@ -30,6 +30,8 @@ type ClusterBackend struct {
 	clients  []*client.Client
 	// lastSequences holds the sequence number of each client's last update.
 	lastSequences []uint64
+	// askSeconds holds the simulated time of each client's last ask, which is its library's clock.
+	askSeconds []float64
 	// getProbeClients return a second handle of each client, for CheckIn.IsProbe.
 	getProbeClients []func() (*client.Client, error)
 	// flattened maps the first element of each shared model of the current epoch to its func() []float32.
@@ -86,13 +88,16 @@ func ConnectCluster(ctx context.Context, w *workload.Workload, options ClusterOp
 		b.cluster.Close()
 		return nil, err
 	}
+	startTime := time.Now()
+	b.askSeconds = make([]float64, len(w.Clients))
 	for index, c := range w.Clients {
 		issueToken := options.Credentials.IssueClientToken
 		if options.IsCohortMember != nil && options.IsCohortMember(index) {
 			issueToken = options.Credentials.IssueCohortToken
 		}
+		getTime := func() time.Time { return startTime.Add(time.Duration(b.askSeconds[index] * float64(time.Second))) }
 		newClient := func() (*client.Client, error) {
-			return b.cluster.NewClient(c.ID, client.ClientOptions{Token: newTokenFunc(issueToken, c.ID)})
+			return b.cluster.NewClient(c.ID, client.ClientOptions{Token: newTokenFunc(issueToken, c.ID), Now: getTime})
 		}
 		handle, err := newClient()
 		if err != nil {
@@ -132,6 +137,13 @@ func newTokenFunc(issueToken func(clientID string) (string, error), clientID str
 func (b *ClusterBackend) Close() {
 	b.cluster.Close()
 	b.admin.Close()
+}
+
+// Ask implements Pacer.
+func (b *ClusterBackend) Ask(ctx context.Context, checkIn CheckIn) (Answer, error) {
+	b.askSeconds[checkIn.Client] = checkIn.AtSeconds
+	answer, err := b.clients[checkIn.Client].Ask(ctx, b.adaptLossFunction(checkIn.Evaluate))
+	return Answer{answer.Group, answer.Deferral, answer.NextUploadDelay.Seconds(), answer.IsRefreshRequired}, err
 }
 
 // CheckIn implements Backend. The client library applies the device rule.
