@@ -6,8 +6,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
-	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // runFixedClients lets the same clientCount clients of group 1 run a round in each epoch. The first evaluatorCount of them evaluate.
@@ -41,14 +39,7 @@ func TestSmallGroupReleasesAgainAfterHeldCandidates(t *testing.T) {
 			c.runFixedClients(30, test.clientCount, test.evaluatorCount)
 			c.clientRate, c.clientNoise, c.optima[1] = 0.1, 0.3, tensor.DrawNormal(c.random, trainingParameterCount, 0.7)
 			c.runFixedClients(200, test.clientCount, test.evaluatorCount)
-			if test.evaluatorCount == test.clientCount {
-				c.expectErrorBelow(1, 0.2)
-				return
-			}
-			actualError := c.measureError(1)
-			c.runFixedClients(40, test.clientCount, test.evaluatorCount)
 			c.expectErrorBelow(1, 0.2)
-			require.True(xfail.Mark(t), actualError < 0.2, "the error is %.3f after 200 epochs, expected less than 0.2", actualError)
 		})
 	}
 }

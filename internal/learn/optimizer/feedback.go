@@ -21,7 +21,8 @@ type Trial struct {
 // AdaptToTrial lengthens the steps while the lowest loss lies beyond the candidate, and shortens them after an overshoot.
 //
 //   - The radius of the singular values follows BestFraction, but never falls below that of a group without trials.
-//   - The step size grows if even twice the step would have fallen short.
+//   - The step size grows if even twice the step would have fallen short. The damping falls by the same factor,
+//     since the step size can be at its limit while the damping is still that of a converged model.
 //   - A diverged candidate halves the whole step, and a passed one doubles it again. Unlike the cosine of the
 //     deltas, losses also reveal saturated units, and a reset erases the movement that the cosine needs.
 //
@@ -42,7 +43,8 @@ func (s *State) AdaptToTrial(trial Trial) (mustRestartMomentum bool) {
 		// The trials of one round together count once. A line that spans many rounds shows little of one step.
 		weight := min(trial.Mass/s.RoundMass, s.RoundMass/trial.Mass)
 		s.Expansion = min(max(s.Expansion+weight*doublingCount, 0), maxExpansion)
-		s.StepSize = min(s.StepSize*math.Exp2(weight*max(doublingCount-1, 0)), maxStepSize)
+		growth := math.Exp2(weight * max(doublingCount-1, 0))
+		s.StepSize, s.Damping = min(s.StepSize*growth, maxStepSize), s.Damping/growth
 	}
 	return mustRestartMomentum
 }
