@@ -31,7 +31,15 @@ The files are a cache with one rule, least recently written first. They take at 
 `go test ./deploy -run UploadsResume -v -upload-count 2000 -upload-rate 32000 -other-rate 50`: three nodes, the phones and nginx on 10 cores of a shared, saturated machine.
 Each upload has 0.8 MB, is reset at 50% and at 90%, and changes its node. The other clients upload 0.8 MB at full speed.
 
-Without nginx every phone got one receipt, for 1.000 times its bytes.
+| Run, once each | Receipts | Bytes sent ÷ body bytes | Others' p50, p99 | Others' failures |
+|---|---|---|---|---|
+| Direct, with a write for each read | 2,000 | 1.000 | 16, 363 ms | 0 |
+| Direct | 2,000 | 1.000 | 36, 107 ms | 0 |
+| Behind nginx, to two of the nodes | 2,000 | 1.000 | 36, 91 ms | 0 |
+| 2 uploads of 33,554,432 F32 values at 20 MB/s, direct and behind nginx | 2, 2 | 1.000 | | 0 |
+
+The first row ran on an earlier commit, so other changes share its difference. The bytes exclude headers and TLS, and loopback loses none in flight.
+The others' latency without the phones was not measured at this rate.
 
 ## What failed
 

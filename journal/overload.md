@@ -1,0 +1,50 @@
+# Overload: handshakes last
+
+## Problem
+
+With a new TLS connection for each check-in, a node shed only requests, after it had paid for their handshakes. Those took half of its CPU, and consensus waited in the same run queues.
+
+## Method
+
+Three nodes share 2 cores, with 50,000 parameters. The generator of 0.3.1 has 8 other cores, and at most 9,000 check-ins in flight, so at ten times it drops part of the load itself.
+Each rate lasts 20 s, and goodput is the mean of the last 15. The machine was shared and saturated: the same build's capacity varied by about 20% between runs, so only large differences count.
+Capacity is the goodput at an offered rate that just saturates the cores. Other changes raised it from 800 to 1,200 a second meanwhile.
+
+| Design | Capacity | 4 times | 10 times | Elections |
+|---|---|---|---|---|
+| Shed requests only | 793 | 246 | | 1 |
+| Wait in `GetConfigForClient`, while over 1 goroutine for each processor is runnable | 908 | 679 | | 0 |
+| The same, over 4 | 1,017 | 762 | 683 | 0 |
+| The same, over 12 | 994 | 842 | 665 | 0 |
+| **Wait before `net/http`, over 12** | 1,036 | 1,219 | 796 | 0 |
+| The same, with a profile running | 1,186; 1,206 | 995 | 981 | 0 |
+| The same, over 32 | 956 | 865 | 1,038 | 0 |
+| Open connections; only `Retry-After` is new | 1,569 | 1,523 | | 0 |
+
+## Decision
+
+- **The signal is the runtime's count of runnable goroutines.** It measures what delays consensus, and includes the handshakes themselves. The count of requests in progress belongs to a task,
+  so one stalled task would close the port for all. That count still sheds requests, which covers slow disks and peers, and knows which client reported last.
+- **12 for each processor.** With 4 the p99 at capacity was 9.4 s, against 0.5 s with 12, since the newest connection goes first. With 32 the request limit refused thousands after their handshakes, and the p50 was 4 s.
+- **A waiting connection has no goroutine and no TLS state.** Shedding then takes 11% of the CPU at four times, two thirds of it in `accept`, `read` and `close`. That is the gap to 100%.
+- **Not the kernel's backlog.** Dropping SYNs is nearly free, but cannot tell an operator from a phone. With classes by server name and ALPN, `acfl cluster status` took 0.5 to 2.8 s at four and ten times.
+  It sometimes exits with 1 on a saturated cluster, because a member's check of its payloads times out. A tool whose ClientHello equals the phones' waits like a phone.
+- **Shedding before the handshake is blind**, so each community keeps its share: the smallest of ten had 3.6, 3.7 and 3.3% of the updates at one, four and ten times.
+- **`Retry-After`** is drawn up to 3 s times the ratio of attempts to successes, and at most 30 s. Its gain was not measured alone, nor was that of omitting TCP keep-alive.
+
+**Wrong guesses.** I expected a short run queue to cost nothing, as the processors stay busy. It lowered the goodput, probably because batches shrink and the arriving connections fill the queue themselves.
+I also took a ClientHello's parsing for negligible; with the goroutine and the buffers of `net/http`, a shed connection cost about 0.16 ms.
+
+**Limit.** In the first 3 s of a tenfold burst the goodput was 200 to 1,100 a second. The generator starts cold then, and the runs do not separate that from the nodes.
+
+## The CPU time of the request path
+
+Profiles of one or two nodes, one run each. The path is flat, and mostly the standard library's cryptography and system calls.
+
+| Part | ms | Change |
+|---|---|---|
+| A download of 1.8 MB | 1.95 | 1.64 without the copy in `http.ServeContent`. AES-GCM and `write` are 90% of the rest |
+| A handshake | 0.62 | None. Only dropping ML-KEM or the key exchange of a resumption would lower it, and both weaken security |
+| A new token | 0.13 | None. Ed25519 is half of it |
+| HTTP, TLS records and the bodies of a small check-in | 0.5 | None. No part exceeds 0.08 |
+| A deferred check-in, on 12 nodes at 1,333 a second (`benchmarks/deferral`) | 1.46 | 0.71 without its ReadIndex, which `Acfl-Ask` permits. About half of the rest is waking an idle process |
