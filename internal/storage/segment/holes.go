@@ -73,7 +73,8 @@ func overlapsHole(holes []extent, l location) bool {
 	return index < len(holes) && holes[index].start < l.offset+l.size
 }
 
-// punchHoles erases the deleted records of the sealed segment g in place. live has at least its live records.
+// punchHoles erases the deleted records of the sealed segment g in place; see journal/segment-holes.md.
+// live has at least its live records.
 // It needs no sync: like any deleted record, one that reappears after a power loss is collected again.
 func (s *Store) punchHoles(g *segment, live []keyedLocation, compactor *writer) error {
 	s.mutex.Lock()

@@ -1,0 +1,81 @@
+# One flush interval for the cluster
+
+## Problem
+
+The path from a validated upload to its receipt was two thirds of a check-in of 50,000 parameters, and half of one of 1.4 million.
+The aim was 0.45 of the CPU time of 0.3.1 for those, and 0.33 for 8 million parameters. **These changes alone miss it: they give about 0.66 and 0.63.**
+
+Each node batched by its own timer, and only under its own heavy load. At 330 uploads a second a check-in took 19 Raft envelopes and 9 log appends and payload syncs.
+A message cost about 80 µs, most of it in waking threads. An idle cluster used 0.8 cores.
+
+## Method
+
+Twelve nodes with TLS and their load generator shared ten cores, on a machine with a load average of 45 to 70. *Small* is 50,000 parameters at 2,000 a second,
+*medium* 1.4 million at 330, and *large* 8 million at 60. Every run was verified. **Each figure is one run, and times vary by 10% or more; the counts are stable.**
+Latencies on that machine say little. Nothing here ran on separate machines.
+
+`perf record -p` inflates every context switch: it made the runtime's monitor thread 6% of a node. The later runs sampled whole cores instead.
+
+## What each change gains
+
+Each row includes those above it. Figures are for one check-in, all nodes together.
+
+| Change | Small, ms | Medium, ms | Counts |
+|---|---|---|---|
+| Before | 3.72 (`-p`); 3.74 | 23.7 (`-p`) | |
+| Shared flush times, and Raft in rounds | 3.22 (`-p`) | 21.1 (`-p`) | Payload syncs 0.94 to 0.27 and 4.7 to 1.3; envelopes 4.8 to 1.1 and 19 to 5.2 |
+| No Zstandard on a link with room | Not packed | 19.6 | 2.2 ms of the profile. Peer bytes rose by a quarter |
+| A timer slack of 2 ms | 2.78 | 17.3 | Context switches 152 to 95 in medium. Idle: 0.81 to 0.56 cores |
+| Followers wake only for messages; pings in bursts; a new commit index skips the log's goroutine | 2.68 | Lost to a stall of the disk | Idle: 0.56 to 0.33 cores. The three were not measured apart |
+| Deferred commit notices; fewer pings to a busy peer; fewer read deadlines | 2.48 | 14.8 | Rows that these do not touch fell by 7% and 24% too, so this is mostly the machine |
+| An upload's bytes count as requests (on a later commit) | | | Large: envelopes 67 to 24, payload syncs 10.4 to 5.4. Its total did not move, since other rows changed too |
+
+At 30 check-ins a second, which wait for no flush, the median was 13 ms and the p99 52 ms.
+
+**Why the wall clock.** Timers of equal length but unrelated phase would make as many requests, but each would wake its receiver and take its own sync.
+Safety does not depend on the clock. **Why pings carry the rate:** with a local rate, the leader and any quiet follower would flush on a finer grid, and add rounds for all.
+
+## The longer interval
+
+| Small | CPU, ms | Envelopes | Median latency, ms |
+|---|---|---|---|
+| **At most 40 ms** | 2.48 | 1.17 | 107 |
+| At most 80 ms (`maxFlushInterval` and `flushIntervalPerPeer` doubled) | 2.35 | 0.59 | 183 |
+
+That is 5%, or 10% relative to the rows that it cannot affect. It would not keep the p99 under 250 ms.
+
+## Bytes
+
+| Coder; a synthetic packed body of 711 KB | Size | Compress, ns a byte | Decompress |
+|---|---|---|---|
+| **Zstandard, blocks of 16 KiB** | 0.745 | 4.1 | 0.9 |
+| `huff0`, blocks of 16 KiB | 0.746 | 3.2 | 1.0 |
+| `huff0`, blocks of 128 KiB | 0.788 | 2.8 | 0.7 |
+
+The guess was that Huffman codes alone would be several times cheaper. They were not, so the format stays, and a node compresses only above 64 MiB/s.
+A node does not know its link, so one far below 1 Gbit/s now carries a quarter fewer packed uploads.
+
+Above that rate a degraded cluster also codes over every reachable voter. With 8 of 12 up, one node took 71 uploads of 0.8 MB a second, with a mean `k` of 2.99.
+It sent 96 MB/s of fragments, which is 113 at an eighth of 667 a second. Uncompressed with `k = 2` that would be 200 (computed).
+
+Epochs no longer send in periods, so the pacer follows its own mean rate. It was tested in simulated time and on loopback, where no queue builds.
+
+## What remains in small
+
+| Part | µs |
+|---|---|
+| Reading and writing frames, of which AES-GCM is 100 | 450 |
+| The scheduler, also for HTTP | 215 |
+| Applying the log on 12 nodes, and reading the client's record | 210 |
+| Raft's loop and log | 155 |
+| Segment writes | 150 |
+| Encoding and sending fragments | 150 |
+
+HTTP, tokens, validation and epochs were another 1,100 µs, so the aim of 1,680 needs both halves to shrink by a third.
+Not built: frames that refer to their parts (the copy is 15 µs), a write-back cache in front of the memtable (at most 130),
+and fragment acknowledgments that travel with Raft's messages (a third of the messages, but the leader would have to count storage nodes).
+
+## Twenty million clients
+
+`BenchmarkClientTable` installed its clients where `CreateTask` took them for blocks to repeat, and so rewrote all of them in its set-up, and counted that.
+Corrected, with 2 million updates, an update costs a node 32 µs, of which 9.6 are on the apply goroutine: 0.02 cores at 667 a second.
