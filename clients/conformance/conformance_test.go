@@ -123,9 +123,13 @@ func buildDrivers(t *testing.T) map[string][]string {
 		commands["python"] = []string{pythonExecutable, "driver/driver.py"}
 	}
 	if _, err := exec.LookPath("javac"); err == nil {
-		commands["java"] = append(javatest.BuildCommand(t, "../..", "driver/*.java", ""), "Driver")
+		commands["java"] = buildJavaDriver(t)
 	}
 	return commands
+}
+
+func buildJavaDriver(t *testing.T) []string {
+	return append(javatest.BuildCommand(t, "../..", "driver/*.java", ""), "Driver")
 }
 
 func TestClients(t *testing.T) {
@@ -140,7 +144,7 @@ func TestClients(t *testing.T) {
 						if command == nil {
 							t.Skipf("%s is not installed", language)
 						}
-						if language != "go" && slices.Contains([]string{"pacing", "sampling", "resumable"}, suiteName) {
+						if language == "python" && slices.Contains([]string{"pacing", "sampling", "resumable"}, suiteName) {
 							t.Skipf("the %s client does not implement this part of the protocol yet", language)
 						}
 						if !suite.isSequential {

@@ -27,6 +27,9 @@
 //	                    REASON is "none" without a deferral, and the three counts are of the calls of each callback.
 //	                    FAILURE is "none", "no_data" for a device without training data, or the callback that fails
 //	                    with "injected": "signature", "training", "evaluation" or "metrics"
+//	measure TOKENS      "measured SEQUENCE SOURCE TOTAL NEEDED HELD_OUT"; a new client's round with a bigram model. The
+//	                    numbers are the CPU nanoseconds of the process, of the signature, the training and the
+//	                    device rule, and of the passes on held-out data. Only Go and Java have it
 //	clock SECONDS       "ok"; the client's clock is from now on that far ahead of the system's
 //	tasks               "tasks NAME..." for the client's task list
 //	deployed            "deployed VALUE" for the stored model, or "deployed none"; it makes no request

@@ -2,6 +2,7 @@ import acfl.Assignment;
 import acfl.Client;
 import acfl.Encoding;
 import acfl.Learner;
+import acfl.Metric;
 import acfl.Options;
 import acfl.Receipt;
 import acfl.Reference;
@@ -9,13 +10,20 @@ import acfl.RefusedException;
 import acfl.RoundResult;
 import acfl.Tensor;
 import acfl.Update;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Scanner;
@@ -26,14 +34,16 @@ import javax.net.ssl.TrustManagerFactory;
 /** Runs the Java client for the conformance suite. ../doc.go describes the protocol. */
 final class Driver {
   private static Client client;
+  private static Options options;
   private static Assignment assignment;
+  private static long clockOffsetSeconds;
 
-  private static final class ConstantLearner implements Learner {
+  private static class ConstantLearner implements Learner {
     private final float step;
     private final int size;
     private Map<String, float[]> parameters;
-    private double target = Double.NaN;
-    private double heldOutTarget = Double.NaN;
+    double target = Double.NaN;
+    double heldOutTarget = Double.NaN;
 
     ConstantLearner(float step, int size) {
       this.step = step;
@@ -75,6 +85,67 @@ final class Driver {
     }
   }
 
+  private static final class CountingLearner extends ConstantLearner {
+    private final Map<String, Integer> callCounts =
+        new HashMap<>(Map.of("signature", 0, "training", 0, "metrics", 0));
+    private final String failure;
+    private final Map<String, Metric> metrics;
+
+    CountingLearner(String failure, Map<String, Metric> metrics) {
+      super(1, 0);
+      this.failure = failure;
+      this.metrics = metrics;
+      target = 0;
+      heldOutTarget = 0;
+    }
+
+    private <T> T recordCall(String callback, T result) {
+      callCounts.merge(callback, 1, Integer::sum);
+      if (callback.equals(failure)) {
+        throw new IllegalStateException("injected");
+      }
+      return result;
+    }
+
+    @Override
+    public Map<String, float[]> computeGradient() {
+      return recordCall(
+          "signature", failure.equals("no_data") ? Map.of() : super.computeGradient());
+    }
+
+    @Override
+    public int trainModel(Object clientConfig) {
+      return recordCall("training", super.trainModel(clientConfig));
+    }
+
+    @Override
+    public double evaluateModel() {
+      return recordCall("evaluation", super.evaluateModel());
+    }
+
+    @Override
+    public Map<String, Metric> computeMetrics() {
+      return recordCall("metrics", metrics);
+    }
+  }
+
+  private static final class OffsetClock extends Clock {
+    @Override
+    public Instant instant() {
+      return Instant.now().plusSeconds(clockOffsetSeconds);
+    }
+
+    @Override
+    public ZoneId getZone() {
+      return ZoneOffset.UTC;
+    }
+
+    @Override
+    public Clock withZone(ZoneId zone) {
+      throw new UnsupportedOperationException();
+    }
+  }
+
   public static void main(String[] arguments) throws Exception {
     for (var lines = new Scanner(System.in); lines.hasNextLine(); ) {
       String[] words = lines.nextLine().split(" ");
@@ -82,7 +153,9 @@ final class Driver {
         if (client == null) {
           client = createClient(arguments);
         }
-        System.out.println(runCommand(words));
+        boolean isMeasured = words[0].equals("measure");
+        System.out.println(
+            isMeasured ? measureRound(words, arguments) : runCommand(words, arguments[1]));
       } catch (IOException | IllegalArgumentException | IllegalStateException error) {
         if (error instanceof RefusedException refusal && !refusal.getNextUploadDelay().isZero()) {
           System.out.println("deferred " + refusal.getNextUploadDelay().toSeconds());
@@ -91,6 +164,20 @@ final class Driver {
         }
       }
     }
+  }
+
+  /** Includes the opening of the state directory, which a phone does for each round. */
+  private static String measureRound(String[] words, String[] arguments) throws IOException {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    var learner = new BigramLearner(Integer.parseInt(words[1]));
+    client.close();
+    long startTime = system.getProcessCpuTime();
+    client = new Client(arguments[1], Path.of(arguments[2]), options);
+    RoundResult result = client.runRound(learner);
+    return String.format(
+        "measured %d %s %d %d %d",
+        result.receipt().get().sequence(), result.bestSource(),
+        system.getProcessCpuTime() - startTime, learner.times[0], learner.times[1]);
   }
 
   private static boolean hasUnsupportedConfig() {
@@ -112,20 +199,46 @@ final class Driver {
     trust.init(roots);
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(null, trust.getTrustManagers(), null);
-    Options options =
+    options =
         new Options(arguments[0].split(","))
             .setSslSocketFactory(context.getSocketFactory())
             .setTokenSource(() -> Files.readString(Path.of(arguments[4])))
             .setEncoding(Encoding.valueOf(arguments[5].toUpperCase(Locale.ROOT)))
             .setTask(arguments[9])
             .setLocale(Locale.forLanguageTag("de-CH"))
+            .setAttributes(Map.of("app_version", "5.2.1", "device_class", "a+b%\u00e9"))
+            .setClock(new OffsetClock())
             .setUseModelUrls(Boolean.parseBoolean(arguments[8]))
             .setRequestTimeout(Duration.ofMillis(Long.parseLong(arguments[6])))
             .setRetryTimeout(Duration.ofMillis(Long.parseLong(arguments[7])));
     return new Client(arguments[1], Path.of(arguments[2]), options);
   }
 
-  private static String runCommand(String[] words) throws IOException {
+  private static String runCommand(String[] words, String clientId) throws IOException {
+    if (words[0].equals("clock")) {
+      clockOffsetSeconds = Long.parseLong(words[1]);
+      return "ok";
+    }
+    if (words[0].equals("tasks")) {
+      var reply = new StringBuilder("tasks");
+      Client.listTasks(clientId, options).forEach(task -> reply.append(" " + task.name()));
+      return reply.toString();
+    }
+    if (words[0].equals("paced")) {
+      var metric = new Metric(Double.parseDouble(words[3]), 4);
+      var learner = new CountingLearner(words[1], Map.of(words[2], metric));
+      RoundResult result = client.runRound(learner);
+      return String.format(
+          "paced %d %d %s %s %d %d %d; %s",
+          result.receipt().map(Receipt::sequence).orElse(0L),
+          result.assignment().getNextUploadDelay().toSeconds(),
+          result.assignment().getDeferral().orElse("none"),
+          result.bestSource().name().toLowerCase(Locale.ROOT),
+          learner.callCounts.get("signature"),
+          learner.callCounts.get("training"),
+          learner.callCounts.get("metrics"),
+          result.metricsError().map(Exception::toString).orElse(""));
+    }
     if (words[0].equals("check_in")) {
       Reference reference = client.getReference();
       assignment = client.checkIn(reference.computeSignature(reference.copyParameters()));

@@ -83,6 +83,9 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 		}
 		return fmt.Sprint("deployed ", state.Deployed.Parameters["w"][0]), nil
 	}
+	if tokenCount, found := strings.CutPrefix(command, "measure "); found {
+		return measureRound(ctx, require.Value(strconv.Atoi(tokenCount)))
+	}
 	if d.device == nil {
 		if err := d.createClient(ctx); err != nil {
 			return "", err

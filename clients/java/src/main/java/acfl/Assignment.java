@@ -1,84 +1,71 @@
 package acfl;
 
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.ToDoubleFunction;
+import java.util.Optional;
 
 /** The immutable result of a check-in: a group's model, and the permission to upload an update. */
 public final class Assignment {
   /** The reply's headers. An absent string is empty. headEntry defaults to entry. */
   record Headers(
-      long group,
+      Answer answer,
       long version,
       String ticket,
       long lastSequence,
       long settingsVersion,
-      long nextUploadSeconds,
       String entry,
       String headEntry,
       String receivedToken,
-      boolean isIncumbentWithdrawn) {
+      String metricsTicket,
+      boolean isIncumbentWithdrawn,
+      boolean skipsLocal) {
     static Headers parseReply(Exchange reply) throws InvalidDataException {
-      String entry = getOpaqueHeader(reply, "Acfl-Entry", 64);
-      String headEntry = getOpaqueHeader(reply, "Acfl-Head-Entry", 64);
+      String entry = reply.getOpaqueHeader("Acfl-Entry", 64);
+      String headEntry = reply.getOpaqueHeader("Acfl-Head-Entry", 64);
       return new Headers(
-          reply.parseIntegerHeader("Acfl-Group"),
+          Answer.parseReply(reply),
           reply.parseIntegerHeader("Acfl-Version"),
           reply.getHeader("Acfl-Ticket"),
           reply.parseIntegerHeader("Acfl-Last-Sequence"),
           reply.parseIntegerHeader("Acfl-Settings-Version"),
-          reply.getHeader("Acfl-Next-Upload").isEmpty()
-              ? 0
-              : reply.parseIntegerHeader("Acfl-Next-Upload"),
           entry,
           headEntry.isEmpty() ? entry : headEntry,
-          getOpaqueHeader(reply, "Acfl-Received", 1024),
-          reply.getHeader("Acfl-Withdrawn").equals("1"));
+          reply.getOpaqueHeader("Acfl-Received", 1024),
+          reply.getOpaqueHeader("Acfl-Metrics-Ticket", 128),
+          reply.getHeader("Acfl-Withdrawn").equals("1"),
+          reply.getHeader("Acfl-Skip-Local").equals("1"));
     }
 
-    /** Treats a value as absent if the cluster would refuse its echo. */
-    private static String getOpaqueHeader(Exchange reply, String name, int maxLength) {
-      String value = reply.getHeader(name);
-      return value.length() <= maxLength && value.matches("[ -~]*") ? value : "";
+    static Headers createWithoutReply(Answer answer, long version) {
+      return new Headers(answer, version, "", 0, 0, "", "", "", "", false, true);
     }
   }
 
   final Headers headers;
-  final Map<String, float[]> parameters;
-  final Map<String, float[]> trainingParameters;
+  final Model model;
+  final Model trainingModel;
   // Null if the check-in had none.
   final float[] signature;
   private final Task task;
-  // The served model's held-out loss. CheckIn sets it before it returns, if it has measured it.
-  double servedLoss = Double.NaN;
+  // That of headers, or the deferral of the round's ask.
+  Answer answer;
   // The head of the group. Null if that is the served model, or was not downloaded.
-  Map<String, float[]> headParameters;
-  // The argument of the check-in, or null.
-  ToDoubleFunction<Map<String, float[]>> evaluator;
+  Model headModel;
+  // Returns a held-out loss. It is the argument of the check-in, or null.
+  Decision.LossFunction evaluator;
 
-  Assignment(
-      Headers headers,
-      Map<String, float[]> parameters,
-      Map<String, float[]> trainingParameters,
-      float[] signature,
-      Task task) {
+  Assignment(Headers headers, Model model, Model trainingModel, float[] signature, Task task) {
     this.headers = headers;
-    this.parameters = parameters;
-    this.trainingParameters = trainingParameters;
+    this.model = model;
+    this.trainingModel = trainingModel;
     this.signature = signature;
     this.task = task;
-  }
-
-  static Map<String, float[]> copyTensors(Map<String, float[]> tensors) {
-    Map<String, float[]> copy = new LinkedHashMap<>(tensors);
-    copy.replaceAll((name, values) -> values.clone());
-    return copy;
+    answer = headers.answer;
   }
 
   /** Returns the ID of the group that serves this client. */
   public long getGroup() {
-    return headers.group;
+    return headers.answer.group();
   }
 
   /** Returns the model's version, which never falls from one check-in to the next. */
@@ -86,9 +73,19 @@ public final class Assignment {
     return headers.version;
   }
 
-  /** Returns zero, or the time until the next round if a private task would refuse an upload. */
+  /** Returns the reason if the device should neither train nor upload. */
+  public Optional<String> getDeferral() {
+    return answer.deferral();
+  }
+
+  /** Returns the time until the next round after a deferral, and otherwise zero. */
   public Duration getNextUploadDelay() {
-    return Duration.ofSeconds(headers.nextUploadSeconds);
+    return answer.nextUploadDelay();
+  }
+
+  /** Reports whether the cluster needs no {@link Update#localLoss} of this round. */
+  public boolean skipsLocal() {
+    return headers.skipsLocal;
   }
 
   /** Returns the task, with the clientConfig that was current at the check-in. */
@@ -98,7 +95,7 @@ public final class Assignment {
 
   /** Returns a new copy of the served model's trainable tensors, which the cluster offers. */
   public Map<String, float[]> copyParameters() {
-    return copyTensors(parameters);
+    return model.copyParameters();
   }
 
   /**
@@ -106,6 +103,6 @@ public final class Assignment {
    * with an evaluator it can be an unchecked candidate, so never deploy it.
    */
   public Map<String, float[]> copyTrainingParameters() {
-    return copyTensors(trainingParameters);
+    return trainingModel.copyParameters();
   }
 }

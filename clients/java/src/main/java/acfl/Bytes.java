@@ -1,7 +1,6 @@
 package acfl;
 
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.Buffer;
@@ -53,13 +52,11 @@ final class Bytes {
     return new ByteArrayInputStream(copyBuffer(source));
   }
 
-  /** Returns the content of a gzip file, which must have at most maxLength bytes. */
-  static byte[] decompressBuffer(ByteBuffer source, long maxLength) throws IOException {
-    var output = new ByteArrayOutputStream();
-    try (var input = new GZIPInputStream(openStream(source))) {
-      copyChunks(input::read, maxLength, (chunk, length) -> output.write(chunk, 0, length));
+  /** Copies the content of a gzip file, and returns its length, which is at most maxLength. */
+  static long decompressBuffer(ByteBuffer source, long maxLength, Sink sink) throws IOException {
+    try (var input = new GZIPInputStream(openStream(source), CHUNK_LENGTH)) {
+      return copyChunks(input::read, maxLength, sink);
     }
-    return output.toByteArray();
   }
 
   /** Copies source to its end, and returns the byte count. */

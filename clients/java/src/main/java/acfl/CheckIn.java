@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToDoubleFunction;
 
 /** One check-in: its request, the version floor, its downloads and its report of losses. */
 final class CheckIn {
@@ -19,7 +18,7 @@ final class CheckIn {
       List<String> headPaths,
       EvaluationRequest evaluation) {}
 
-  private final Map<String, String> optionHeaders;
+  private final Map<String, String> commonHeaders;
   private final Sender sender;
   private final TaskCache taskCache;
   private final Task task;
@@ -36,9 +35,9 @@ final class CheckIn {
       TaskCache taskCache,
       VersionFloor floorStore,
       Encoding encoding,
-      Map<String, String> optionHeaders)
+      Map<String, String> commonHeaders)
       throws IOException {
-    this.optionHeaders = optionHeaders;
+    this.commonHeaders = commonHeaders;
     this.sender = sender;
     this.taskCache = taskCache;
     task = taskCache.getTask();
@@ -49,17 +48,6 @@ final class CheckIn {
     floor = floorStore.loadValue(task.id());
   }
 
-  static Map<String, String> buildOptionHeaders(Options options) {
-    Map<String, String> headers = new HashMap<>();
-    if (options.usesModelUrls) {
-      headers.put("Prefer", "return=minimal");
-    }
-    if (options.locale != null) {
-      headers.put("Acfl-Locale", options.locale.toLanguageTag());
-    }
-    return headers;
-  }
-
   /**
    * Returns nothing if the URL of the training model expired during the download of the served
    * model. signature and evaluator may be null.
@@ -67,11 +55,10 @@ final class CheckIn {
   Optional<Assignment> requestAssignment(
       String clientPath,
       float[] signature,
-      ToDoubleFunction<Map<String, float[]>> evaluator,
+      Decision.LossFunction evaluator,
       boolean isDeciding)
       throws IOException {
-    Map<String, String> headers = new HashMap<>(optionHeaders);
-    headers.put("Acfl-Task", task.id());
+    Map<String, String> headers = new HashMap<>(commonHeaders);
     headers.put("Acfl-Encoding", decoder.encoding().name().toLowerCase(Locale.ROOT));
     headers.put("Acfl-Frozen", "omit");
     if (lastModel != null) {
@@ -83,20 +70,9 @@ final class CheckIn {
     if (isDeciding) {
       headers.put("Acfl-Decide", "1");
     }
-    if (!floor.receivedToken().isEmpty()) {
-      headers.put("Acfl-Received", floor.receivedToken());
-    }
     boolean hasOffer = evaluator != null || isDeciding;
     var request = new Request("POST", clientPath + "/checkins", headers, encodeBody(signature));
-    Reply reply;
-    try {
-      reply = sender.sendRequest(request, exchange -> readReply(exchange, signature, hasOffer));
-    } catch (RefusedException refusal) {
-      if (refusal.getCode().equals(Problem.TASK_MISMATCH)) {
-        taskCache.invalidateTask();
-      }
-      throw refusal;
-    }
+    Reply reply = sender.sendRequest(request, exchange -> readReply(exchange, signature, hasOffer));
     if (reply == null) {
       return Optional.empty();
     }
@@ -113,9 +89,9 @@ final class CheckIn {
       downloadHead(reply);
     }
     if (evaluator != null && reply.evaluation != null) {
-      assignment.servedLoss = evaluator.applyAsDouble(assignment.copyParameters());
-      if (Double.isFinite(assignment.servedLoss)) {
-        reportLosses(clientPath, reply, evaluator);
+      double servedLoss = evaluator.computeLoss(assignment.model);
+      if (Double.isFinite(servedLoss)) {
+        reportLosses(clientPath, reply, servedLoss);
       }
     }
     return Optional.of(assignment);
@@ -123,9 +99,9 @@ final class CheckIn {
 
   private void downloadHead(Reply reply) throws IOException {
     try {
-      reply.assignment.headParameters =
+      reply.assignment.headModel =
           reply.headPaths.equals(reply.trainingPaths)
-              ? reply.assignment.trainingParameters
+              ? reply.assignment.trainingModel
               : decoder.downloadModel(reply.headPaths.get(0));
     } catch (RefusedException | UnavailableException failure) {
       Client.LOGGER.info("omitting the group's head from the candidates: " + failure);
@@ -133,20 +109,18 @@ final class CheckIn {
   }
 
   /** Evaluates one model at a time. A failed request only omits the report. */
-  private void reportLosses(
-      String clientPath, Reply reply, ToDoubleFunction<Map<String, float[]>> evaluator)
-      throws IOException {
+  private void reportLosses(String clientPath, Reply reply, double servedLoss) throws IOException {
     try {
       List<Double> losses = new ArrayList<>();
       for (String path : reply.evaluation.modelPaths()) {
         Exchange.throwIfInterrupted();
         losses.add(
-            evaluator.applyAsDouble(
+            reply.assignment.evaluator.computeLoss(
                 reply.trainingPaths.contains(path)
-                    ? reply.assignment.copyTrainingParameters()
+                    ? reply.assignment.trainingModel
                     : decoder.downloadModel(path)));
       }
-      reply.evaluation.sendReport(sender, clientPath, reply.assignment.servedLoss, losses);
+      reply.evaluation.sendReport(sender, clientPath, servedLoss, losses);
     } catch (RefusedException | UnavailableException failure) {
       Client.LOGGER.info("omitting the report of held-out losses: " + failure);
     }
@@ -174,17 +148,17 @@ final class CheckIn {
           headers.version(), floor.version(), floorStore.getPath());
     }
     List<String> trainingPaths = ModelDecoder.parseModelPaths(reply, "Acfl-Training-Url", 1);
-    Map<String, float[]> parameters = null;
-    Map<String, float[]> trainingParameters;
+    Model model = null;
+    Model trainingModel;
     try {
-      parameters = readModel(reply);
-      trainingParameters =
-          trainingPaths.isEmpty() ? parameters : decoder.downloadModel(trainingPaths.get(0));
+      model = readModel(reply);
+      trainingModel =
+          trainingPaths.isEmpty() ? model : decoder.downloadModel(trainingPaths.get(0));
     } catch (RefusedException refusal) {
       if (!refusal.getCode().equals("model_not_found")) {
         throw refusal;
       }
-      if (parameters != null && hasOffer) {
+      if (model != null && hasOffer) {
         return null;
       }
       // The next attempt of the check-in names a newer model.
@@ -192,25 +166,25 @@ final class CheckIn {
     }
     Task currentTask = taskCache.refreshSettings(headers.settingsVersion());
     return new Reply(
-        new Assignment(headers, parameters, trainingParameters, signature, currentTask),
+        new Assignment(headers, model, trainingModel, signature, currentTask),
         trainingPaths,
         ModelDecoder.parseModelPaths(reply, "Acfl-Head-Url", 1),
         EvaluationRequest.parseReply(reply));
   }
 
-  private Map<String, float[]> readModel(Exchange reply) throws IOException {
+  private Model readModel(Exchange reply) throws IOException {
     String etag = reply.getHeader("ETag");
     if (lastModel != null && !etag.isEmpty() && lastModel.key().equals(etag)) {
-      return decoder.decodeModel(lastModel.body());
+      return decoder.parseModel(lastModel.body());
     }
     try (var download = decoder.createDownload(modelFile, etag)) {
-      Map<String, float[]> parameters = downloadModel(reply, download);
+      Model model = downloadModel(reply, download);
       download.commitFile();
-      return parameters;
+      return model;
     }
   }
 
-  private Map<String, float[]> downloadModel(Exchange reply, Download download) throws IOException {
+  private Model downloadModel(Exchange reply, Download download) throws IOException {
     List<String> paths = ModelDecoder.parseModelPaths(reply, "Acfl-Model-Url", 1);
     if (reply.getStatus() == HttpURLConnection.HTTP_NO_CONTENT && !paths.isEmpty()) {
       return download.completeBody(sender, paths.get(0), decoder::decodeModel);

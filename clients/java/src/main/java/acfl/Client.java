@@ -6,11 +6,12 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToDoubleFunction;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 
 /**
  * One device's identity and durable state. It owns the sequence numbers, the outbox, retries,
@@ -41,6 +42,9 @@ public final class Client implements Closeable {
   private final Outbox outbox;
   private final VersionFloor versionFloor;
   private final DeploymentStore deployments;
+  private final Schedule schedule;
+  // Null before the first ask, and after one that failed.
+  private AskReply lastAsk;
 
   /**
    * Locks stateDirectory, which is created if it is absent. It does not use the network.
@@ -48,30 +52,62 @@ public final class Client implements Closeable {
    * @param clientId the device's identifier, which is the subject of its token
    */
   public Client(String clientId, Path stateDirectory, Options options) throws IOException {
-    Arguments.checkArgument(
-        !clientId.matches("\\.{0,2}")
-            && clientId.getBytes(StandardCharsets.UTF_8).length <= MAX_CLIENT_ID_BYTES,
-        "clientId \"%.200s\" must have 1 to %d bytes, and must not be \".\" or \"..\"",
-        clientId, MAX_CLIENT_ID_BYTES);
-    clientPath = "/v1/clients/" + Request.escapeComponent(clientId);
+    clientPath = formatClientPath(clientId);
     configuredEncoding = options.encoding;
-    checkInHeaders = CheckIn.buildOptionHeaders(options);
+    checkInHeaders = options.buildHeaders();
     sender = new Sender(options);
     directory = new StateDirectory(stateDirectory);
     taskCache = new TaskCache(directory, sender, options.taskPath);
     outbox = new Outbox(directory, sender, clientId, clientPath, options.taskPath);
     versionFloor = new VersionFloor(directory);
     deployments = new DeploymentStore(directory);
+    schedule = new Schedule(directory, options);
+  }
+
+  /** Returns the tasks that a device may train for. It ignores the task of options. */
+  public static List<ClientTask> listTasks(String clientId, Options options) throws IOException {
+    String path = formatClientPath(clientId) + "/tasks";
+    return new Sender(options, "")
+        .sendRequest(new Request("GET", path, options.buildHeaders(), null), ClientTask::parseList);
   }
 
   /**
-   * Checks in, trains, uploads one update, and leaves the model to deploy in learner. By {@link
-   * Learner#computeLoss} it is at most 1% worse than the previous round's and the initial model. If
-   * the outbox holds the update of an interrupted round, that update is this round's upload. After
-   * an exception learner holds the model of {@link Learner#exportFrozenTensors}.
+   * Asks, trains and uploads one update unless it is deferred, and leaves the model to deploy in
+   * learner. By {@link Learner#computeLoss} it is at most 1% worse than the previous round's and
+   * the initial model. If the outbox holds the update of an interrupted round, that update is this
+   * round's upload. After an exception learner holds the model of {@link
+   * Learner#exportFrozenTensors}.
    */
   public RoundResult runRound(Learner learner) throws IOException {
-    return runExclusively(() -> new Round(this, deployments, learner).runSteps());
+    return runExclusively(
+        () -> {
+          try (var snapshots = new Snapshots(directory)) {
+            var roundLearner = new RoundLearner(learner, snapshots);
+            return new Round(this, deployments, schedule, roundLearner).runSteps();
+          }
+        });
+  }
+
+  /**
+   * Asks whether the device may train now, before it computes a signature. The following check-ins
+   * use the invitation. It first resends a pending upload. While the cluster has asked for no
+   * requests, it returns a deferral without sending one.
+   */
+  public Answer askToTrain() throws IOException {
+    return runExclusively(
+        () -> {
+          Answer suspension = findSuspension();
+          if (suspension != null) {
+            return suspension;
+          }
+          resumeInterruptedUpload();
+          try {
+            return sendAsk("").answer();
+          } catch (RefusedException refusal) {
+            return Optional.ofNullable(Answer.convertRefusal(refusal, 0))
+                .orElseThrow(() -> refusal);
+          }
+        });
   }
 
   /**
@@ -82,7 +118,7 @@ public final class Client implements Closeable {
     return runExclusively(
         () -> {
           DeploymentStore.Deployment deployment = deployments.loadDeployment(taskCache.getTask());
-          return deployment == null ? getReference().copyParameters() : deployment.parameters();
+          return (deployment == null ? getReference().model : deployment.model()).copyParameters();
         });
   }
 
@@ -115,29 +151,31 @@ public final class Client implements Closeable {
    */
   public Assignment checkIn(float[] signature, ToDoubleFunction<Map<String, float[]>> evaluator)
       throws IOException {
-    return checkIn(signature, evaluator, false, "");
+    // Without a deferral, an absent signature means that the device has no data.
+    boolean isEvaluator =
+        evaluator != null
+            && (signature != null || runExclusively(() -> lastAsk != null && lastAsk.isDeferred()));
+    Decision.LossFunction function = model -> evaluator.applyAsDouble(model.copyParameters());
+    return checkIn(signature, isEvaluator ? function : null, false, "");
   }
 
   /** incumbentEntry is empty if the deployed model is of no entry. */
   Assignment checkIn(
-      float[] signature,
-      ToDoubleFunction<Map<String, float[]>> evaluator,
-      boolean isDeciding,
-      String incumbentEntry)
+      float[] signature, Decision.LossFunction evaluator, boolean isDeciding, String incumbentEntry)
       throws IOException {
     float[] signatureCopy = signature == null ? null : signature.clone();
-    Map<String, String> headers = new HashMap<>(checkInHeaders);
-    if (!incumbentEntry.isEmpty()) {
-      headers.put("Acfl-Incumbent", incumbentEntry);
-    }
-    return runExclusively(
+    return runCheckIn(
         () -> {
           taskCache.verifyReference();
           Encoding encoding = selectEncoding(taskCache.getTask());
           // After an expired training URL the next check-in names the served model in Acfl-Have, so
           // it is fast unless that model was replaced too. One without an offer has no such URL.
           for (int index = 0; ; index++) {
-            boolean hasOffer = signature != null && index < MAX_OFFER_COUNT;
+            boolean hasOffer = index < MAX_OFFER_COUNT;
+            Map<String, String> headers = buildCheckInHeaders(incumbentEntry);
+            if (signature != null && lastAsk != null && !lastAsk.invitation().isEmpty()) {
+              headers.put("Acfl-Invitation", lastAsk.invitation());
+            }
             Optional<Assignment> assignment =
                 new CheckIn(directory, sender, taskCache, versionFloor, encoding, headers)
                     .requestAssignment(
@@ -159,12 +197,16 @@ public final class Client implements Closeable {
    */
   public Receipt uploadUpdate(Assignment assignment, Update update) throws IOException {
     Encoding encoding = selectEncoding(assignment.getTask());
-    byte[] body = update.encodeBody(assignment, encoding, ThreadLocalRandom.current());
+    return uploadBody(assignment, update.encodeBody(assignment, encoding));
+  }
+
+  Receipt uploadBody(Assignment assignment, Update.Body body) throws IOException {
     Outbox.Acknowledgment acknowledgment =
-        runExclusively(() -> outbox.uploadBody(assignment.headers, update.exampleCount(), body));
+        runExclusively(
+            () -> outbox.uploadBody(assignment.headers, body.exampleCount(), body.bytes()));
     if (acknowledgment.isEvaluationRequested() && assignment.evaluator != null) {
       try {
-        checkIn(assignment.signature, assignment.evaluator);
+        checkIn(assignment.signature, assignment.evaluator, false, "");
       } catch (IOException | RuntimeException failure) {
         // The update is acknowledged, so no failure may hide its receipt. An interrupt stays set.
         LOGGER.warning("omitting the evaluation after an upload: " + failure);
@@ -189,15 +231,90 @@ public final class Client implements Closeable {
     directory.close();
   }
 
+  /** Returns the deferral during which no request may be sent, or null. */
+  Answer findSuspension() {
+    long seconds = schedule.getSuspensionSeconds();
+    return seconds > 0 ? Answer.createDeferral(0, "capacity", seconds) : null;
+  }
+
+  /** Is resumeUpload, except that a final refusal is only logged. */
+  Optional<Receipt> resumeInterruptedUpload() throws IOException {
+    try {
+      return resumeUpload();
+    } catch (RefusedException refusal) {
+      if (hasPendingUpload()) {
+        throw refusal;
+      }
+      LOGGER.warning("the update of an interrupted round was refused: " + refusal);
+      return Optional.empty();
+    }
+  }
+
+  AskReply sendAsk(String incumbentEntry) throws IOException {
+    lastAsk = null;
+    Map<String, String> headers = buildCheckInHeaders(incumbentEntry);
+    Stream.of("Acfl-Ask", "Acfl-Decide", "Acfl-Evaluate").forEach(name -> headers.put(name, "1"));
+    var request = new Request("POST", clientPath + "/checkins", headers, new byte[0]);
+    lastAsk = runCheckIn(() -> sender.sendRequest(request, AskReply::parseReply));
+    if (lastAsk.retryAfterSeconds() > 0) {
+      schedule.suspendRequests(lastAsk.retryAfterSeconds());
+    }
+    return lastAsk;
+  }
+
+  void sendMetricsReport(String json) throws IOException {
+    var request = Request.createJsonPost(clientPath + "/metrics", json);
+    runExclusively(() -> sender.limitAttempts(1).sendRequest(request, Exchange::getStatus));
+  }
+
+  long loadVersionFloor() throws IOException {
+    return versionFloor.loadValue(getTask().id()).version();
+  }
+
   boolean refreshTask() throws IOException {
     return runExclusively(taskCache::refreshTask);
   }
 
-  private Encoding selectEncoding(Task task) {
+  Encoding selectEncoding(Task task) {
     if (configuredEncoding != null) {
       return configuredEncoding;
     }
     return task.countParameters() >= MIN_PACKED_PARAMETER_COUNT ? Encoding.PACKED : Encoding.I8;
+  }
+
+  private static String formatClientPath(String clientId) {
+    Arguments.checkArgument(
+        !clientId.matches("\\.{0,2}")
+            && clientId.getBytes(StandardCharsets.UTF_8).length <= MAX_CLIENT_ID_BYTES,
+        "clientId \"%.200s\" must have 1 to %d bytes, and must not be \".\" or \"..\"",
+        clientId, MAX_CLIENT_ID_BYTES);
+    return "/v1/clients/" + Request.escapeComponent(clientId);
+  }
+
+  private Map<String, String> buildCheckInHeaders(String incumbentEntry) throws IOException {
+    Map<String, String> headers = new HashMap<>(checkInHeaders);
+    headers.put("Acfl-Task", getTask().id());
+    headers.put("Acfl-Incumbent", incumbentEntry);
+    headers.put("Acfl-Received", versionFloor.loadValue(getTask().id()).receivedToken());
+    headers.values().removeIf(String::isEmpty);
+    return headers;
+  }
+
+  /** Stores what the refusal of a check-in states. */
+  private <T> T runCheckIn(Call<T> call) throws IOException {
+    return runExclusively(
+        () -> {
+          try {
+            return call.runCall();
+          } catch (RefusedException refusal) {
+            if (refusal.getCode().equals(Problem.TASK_MISMATCH)) {
+              taskCache.invalidateTask();
+            } else if (Answer.convertRefusal(refusal, 0) != null) {
+              schedule.suspendRequests(refusal.getNextUploadDelay().getSeconds());
+            }
+            throw refusal;
+          }
+        });
   }
 
   private synchronized <T> T runExclusively(Call<T> call) throws IOException {

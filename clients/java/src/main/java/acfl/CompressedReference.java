@@ -13,11 +13,13 @@ final class CompressedReference {
 
   private CompressedReference() {}
 
-  /** Converts a compressed reference to the compact form. Returns another form unchanged. */
-  static byte[] expandBody(Task task, ByteBuffer body) throws IOException {
+  /** Writes the compact form of a compressed reference, and another form unchanged. */
+  static void expandBody(Task task, ByteBuffer body, StoredFile.Writer writer) throws IOException {
     TensorFile file = TensorFile.parseBody(body);
     if (!file.header().hasField(SEED_TENSOR)) {
-      return Bytes.copyBuffer(body);
+      writer.startBody();
+      writer.appendZeros(body.limit()).put(body.duplicate());
+      return;
     }
     long length = task.countParameters();
     int signatureSize = task.signatureSize();
@@ -26,24 +28,24 @@ final class CompressedReference {
           "the task has %d parameters and signature_size %d, expected 1 to %d and 1 to %d",
           length, signatureSize, MAX_PARAMETER_COUNT, MAX_SIGNATURE_SIZE);
     }
-    // The three vectors are decoded in place, so the heap holds them only once.
     var builder = new TensorFileBuilder();
     long weightsBegin = declareVector(builder, task, "", "F32", Float.BYTES, 0);
     long bucketsBegin =
         declareVector(builder, task, Reference.WEIGHT_PREFIX, "F32", Float.BYTES, weightsBegin);
     long end =
         declareVector(builder, task, Reference.BUCKET_PREFIX, "U16", Short.BYTES, bucketsBegin);
-    byte[] expanded = builder.allocateBody((int) end).array();
-    ByteBuffer data = TensorFile.parseBody(ByteBuffer.wrap(expanded)).data();
+    writer.startBody(builder.encodeBody());
+    ByteBuffer data = writer.appendZeros(end);
     ByteBuffer weights = Bytes.sliceBuffer(data, weightsBegin, bucketsBegin);
     decodePlanes(file, "__parameter_plane__.", Bytes.sliceBuffer(data, 0, weightsBegin));
     decodePlanes(file, "__scale_plane__.", weights);
+    ByteBuffer seed = Bytes.allocateBuffer(ChaCha8.SEED_BYTES);
+    decompressTensor(file, SEED_TENSOR, seed, 0, 1);
     deriveSketch(
-        new ChaCha8(decompressTensor(file, SEED_TENSOR, ChaCha8.SEED_BYTES)),
+        new ChaCha8(seed.array()),
         signatureSize,
         weights.asFloatBuffer(),
         Bytes.sliceBuffer(data, bucketsBegin, end).asCharBuffer());
-    return expanded;
   }
 
   /** Declares consecutive tensors from offset begin, and returns the offset after them. */
@@ -78,21 +80,29 @@ final class CompressedReference {
   private static void decodePlanes(TensorFile file, String prefix, ByteBuffer output)
       throws IOException {
     for (int planeIndex = 0; planeIndex < Float.BYTES; planeIndex++) {
-      byte[] plane = decompressTensor(file, prefix + planeIndex, output.limit() / Float.BYTES);
-      for (int index = 0; index < plane.length; index++) {
-        output.put(Float.BYTES * index + planeIndex, plane[index]);
-      }
+      decompressTensor(file, prefix + planeIndex, output, planeIndex, Float.BYTES);
     }
   }
 
-  private static byte[] decompressTensor(TensorFile file, String name, int length)
-      throws IOException {
+  /** Fills every stride-th byte of output, from offset. */
+  private static void decompressTensor(
+      TensorFile file, String name, ByteBuffer output, int offset, int stride) throws IOException {
     ByteBuffer compressed = file.getData(name, "U8", file.getTensor(name).getData().limit());
-    byte[] content = Bytes.decompressBuffer(compressed, length);
-    if (content.length != length) {
+    int expectedLength = output.limit() / stride;
+    int[] position = {offset};
+    long length =
+        Bytes.decompressBuffer(
+            compressed,
+            expectedLength,
+            (chunk, chunkLength) -> {
+              for (int index = 0; index < chunkLength; index++) {
+                output.put(position[0] + stride * index, chunk[index]);
+              }
+              position[0] += stride * chunkLength;
+            });
+    if (length != expectedLength) {
       throw new InvalidDataException(
-          "tensor %s decompresses to %d bytes, expected %d", name, content.length, length);
+          "tensor %s decompresses to %d bytes, expected %d", name, length, expectedLength);
     }
-    return content;
   }
 }

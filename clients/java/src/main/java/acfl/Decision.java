@@ -10,12 +10,12 @@ import java.util.Map;
 
 /** The candidates of one round, and the one that the device rule selects. */
 final class Decision {
-  /** Returns a model's loss on all of the device's data, and does not modify the model. */
+  /** Returns a model's loss on all of the device's data. */
   interface LossFunction {
-    double computeLoss(Map<String, float[]> parameters) throws IOException;
+    double computeLoss(Model model) throws IOException;
   }
 
-  private record Candidate(Map<String, float[]> parameters, String entry) {}
+  private record Candidate(Model model, String entry) {}
 
   private final LossFunction lossFunction;
   private final Map<ModelSource, Candidate> candidates = new EnumMap<>(ModelSource.class);
@@ -30,27 +30,41 @@ final class Decision {
       throws IOException {
     this.lossFunction = lossFunction;
     incumbentExcess = incumbent == null ? 1 : incumbent.excess();
-    addCandidate(ModelSource.SERVED, assignment.parameters, assignment.headers.entry());
-    if (assignment.headParameters != null) {
-      addCandidate(ModelSource.HEAD, assignment.headParameters, assignment.headers.headEntry());
-    }
+    addCandidate(ModelSource.INITIAL, reference.model, "0");
+    addCandidate(ModelSource.SERVED, assignment.model, assignment.headers.entry());
     if (incumbent != null) {
-      addCandidate(ModelSource.INCUMBENT, incumbent.parameters(), incumbent.entry());
+      addCandidate(ModelSource.INCUMBENT, incumbent.model(), incumbent.entry());
     }
-    addCandidate(ModelSource.INITIAL, reference.copyParameters(), "0");
+    if (assignment.headModel != null) {
+      addCandidate(ModelSource.HEAD, assignment.headModel, assignment.headers.headEntry());
+    }
+    applyRule();
   }
 
-  /** Evaluates parameters, unless an equal model was, and applies the rule again. */
-  void addCandidate(ModelSource source, Map<String, float[]> parameters, String entry)
-      throws IOException {
-    Double loss = null;
-    for (Map.Entry<ModelSource, Candidate> other : candidates.entrySet()) {
-      if (hasEqualValues(other.getValue().parameters, parameters)) {
-        loss = losses.get(other.getKey());
+  /** Replaces any earlier personal model by the one that learner has trained. */
+  void setPersonalModel(ModelSource source, String entry, RoundLearner learner) throws IOException {
+    losses.remove(ModelSource.LOCAL);
+    losses.put(source, learner.computeTrainedLoss());
+    applyRule();
+    if (getSource() == source) {
+      candidates.put(source, new Candidate(learner.captureTrainedModel(), entry));
+    }
+  }
+
+  /** Evaluates model, unless an equal one was. */
+  private void addCandidate(ModelSource source, Model model, String entry) throws IOException {
+    for (Candidate other : candidates.values()) {
+      // The cluster names a head only if it differs from the offer.
+      if ((model.isDecoded() || other.model.isDecoded()) && other.model.hasEqualValues(model)) {
+        model = other.model;
+        break;
       }
     }
-    losses.put(source, loss != null ? loss : lossFunction.computeLoss(parameters));
-    candidates.put(source, new Candidate(parameters, entry));
+    losses.put(source, lossFunction.computeLoss(model));
+    candidates.put(source, new Candidate(model, entry));
+  }
+
+  private void applyRule() {
     selection = DeviceRule.selectModel(losses, incumbentExcess);
     reason =
         Double.isFinite(losses.get(getSource()))
@@ -64,9 +78,12 @@ final class Decision {
    */
   void saveSelection(DeploymentStore store, Task task) {
     try {
-      String entry = candidates.get(getSource()).entry;
-      if (getSource() != ModelSource.INCUMBENT) {
-        store.saveDeployment(task, new Deployment(getParameters(), entry, selection.excess()));
+      Candidate selected = candidates.get(getSource());
+      boolean isStored =
+          selected.equals(candidates.get(ModelSource.INCUMBENT))
+              && selection.excess() == incumbentExcess;
+      if (getSource() != ModelSource.INCUMBENT && !isStored) {
+        store.saveDeployment(task, new Deployment(getModel(), selected.entry, selection.excess()));
       }
     } catch (UncheckedIOException error) {
       reason = getSource() + " could not be stored: " + error.getMessage();
@@ -85,16 +102,11 @@ final class Decision {
     return selection.source();
   }
 
-  Map<String, float[]> getParameters() {
-    return candidates.get(getSource()).parameters;
+  Model getModel() {
+    return candidates.get(getSource()).model;
   }
 
   String getReason() {
     return reason;
-  }
-
-  private static boolean hasEqualValues(Map<String, float[]> first, Map<String, float[]> second) {
-    return first.keySet().stream()
-        .allMatch(name -> Arrays.equals(first.get(name), second.get(name)));
   }
 }

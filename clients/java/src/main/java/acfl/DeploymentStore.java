@@ -2,8 +2,6 @@ package acfl;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 /**
  * The model that the last round deployed. The file's key is the task ID, and its body is an F32
@@ -12,7 +10,7 @@ import java.util.Map;
  */
 record DeploymentStore(StateDirectory directory) {
   /** entry is empty if the model is of no registry entry. */
-  record Deployment(Map<String, float[]> parameters, String entry, double excess) {}
+  record Deployment(Model model, String entry, double excess) {}
 
   /** Returns null for the initial model. */
   Deployment loadDeployment(Task task) throws IOException {
@@ -21,12 +19,8 @@ record DeploymentStore(StateDirectory directory) {
       return null;
     }
     TensorFile file = TensorFile.parseBody(content.body());
-    Map<String, float[]> parameters = new LinkedHashMap<>();
-    for (TensorSchema schema : task.listTrainableTensors()) {
-      parameters.put(schema.name(), file.decodeFloats(schema.name(), schema.countElements()));
-    }
-    return new Deployment(
-        parameters, file.getMetadata("entry"), Double.parseDouble(file.getMetadata("excess")));
+    double excess = Double.parseDouble(file.getMetadata("excess"));
+    return new Deployment(Model.parseFile(task, file), file.getMetadata("entry"), excess);
   }
 
   /** After an UncheckedIOException the file holds either the previous deployment or this one. */
@@ -34,11 +28,7 @@ record DeploymentStore(StateDirectory directory) {
     var builder = new TensorFileBuilder();
     builder.addMetadata("entry", deployment.entry);
     builder.addMetadata("excess", Double.toString(deployment.excess));
-    for (TensorSchema schema : task.listTrainableTensors()) {
-      builder.addF32(
-          schema.name(), schema.shape(), task.selectValues("model", deployment.parameters, schema));
-    }
-    getFile().writeContent(task.id(), builder.encodeBody());
+    deployment.model.saveFile(getFile(), task.id(), builder);
   }
 
   /** Deploys the initial model, which needs no disk space. */

@@ -97,7 +97,7 @@ final class Download implements AutoCloseable {
 
   /** Invalidates the decoder's buffer, whose mapping would retain its disk space after close. */
   void discardBody() {
-    writer.startBody();
+    writer.discardContent();
   }
 
   /** Replaces the StoredFile. Without this call, close discards the body. */

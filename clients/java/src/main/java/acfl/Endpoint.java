@@ -19,8 +19,8 @@ final class Endpoint {
   private final boolean isLoopback;
   private final SSLSocketFactory sslSocketFactory;
 
-  Endpoint(String address, Options options) {
-    baseUrl = address.trim().replaceAll("/+$", "") + options.taskPath;
+  Endpoint(String address, String taskPath, Options options) {
+    baseUrl = address.trim().replaceAll("/+$", "") + taskPath;
     URI uri = URI.create(baseUrl);
     boolean isEncrypted = "https".equalsIgnoreCase(uri.getScheme());
     Arguments.checkArgument(

@@ -2,8 +2,6 @@ package acfl;
 
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.nio.charset.StandardCharsets;
-import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
 
@@ -28,11 +26,7 @@ record EvaluationRequest(String ticket, List<String> modelPaths) {
     var report = new StringJoiner(",", prefix + ",\"losses\":[", "]}");
     losses.forEach(loss -> report.add(Double.isFinite(loss) ? loss.toString() : "null"));
     sender.sendRequest(
-        new Request(
-            "POST",
-            clientPath + "/evaluations",
-            Collections.singletonMap("Content-Type", "application/json"),
-            report.toString().getBytes(StandardCharsets.UTF_8)),
+        Request.createJsonPost(clientPath + "/evaluations", report.toString()),
         reply -> {
           if (reply.getStatus() != HttpURLConnection.HTTP_NO_CONTENT) {
             throw new InvalidDataException("the status is %d, expected 204", reply.getStatus());

@@ -87,7 +87,7 @@ final class Exchange implements Closeable {
     if (mode != WriteMode.PLAIN) {
       connection.setRequestProperty("Expect", "100-continue");
     }
-    status = runOnWorker(() -> transferRequest(request.body(), mode, previousAttemptNanos));
+    status = runOnWorker(() -> transferRequest(request, mode, previousAttemptNanos));
   }
 
   /** Returns the mode of the attempt after this one, which had mode. */
@@ -112,8 +112,19 @@ final class Exchange implements Closeable {
     return Objects.toString(connection.getHeaderField(name), "");
   }
 
+  /** Treats a value as absent if the cluster would refuse its echo. */
+  String getOpaqueHeader(String name, int maxLength) {
+    String value = getHeader(name);
+    return value.length() <= maxLength && value.matches("[ -~]*") ? value : "";
+  }
+
+  /** Returns -1 unless the header is an integer. */
+  long findIntegerHeader(String name) {
+    return connection.getHeaderFieldLong(name, -1);
+  }
+
   long parseIntegerHeader(String name) throws InvalidDataException {
-    long value = connection.getHeaderFieldLong(name, -1);
+    long value = findIntegerHeader(name);
     if (value < 0) {
       throw new InvalidDataException(
           "reply header %s is \"%.40s\", expected an integer", name, getHeader(name));
@@ -204,34 +215,35 @@ final class Exchange implements Closeable {
     long readTimeoutNanos = timeoutNanos;
     if (request.body() != null) {
       connection.setDoOutput(true);
-      connection.setFixedLengthStreamingMode(request.body().length);
+      connection.setFixedLengthStreamingMode(request.getContentLength());
       connection.setRequestProperty("Content-Type", "application/octet-stream");
-      readTimeoutNanos += computeDrainNanos(request.body().length);
+      readTimeoutNanos += computeDrainNanos(request.getContentLength());
     }
     request.headers().forEach(connection::setRequestProperty);
     connection.setConnectTimeout((int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos));
     connection.setReadTimeout((int) TimeUnit.NANOSECONDS.toMillis(readTimeoutNanos));
   }
 
-  private int transferRequest(byte[] body, WriteMode mode, long previousAttemptNanos)
+  private int transferRequest(Request request, WriteMode mode, long previousAttemptNanos)
       throws IOException {
     connection.connect();
     // disconnect has no effect while the connection is being opened.
     throwIfInterrupted();
     long startTime = System.nanoTime();
     drainTime = startTime;
-    if (body != null) {
+    if (request.body() != null) {
+      int contentLength = request.getContentLength();
       isWriteIncomplete = true;
       try (OutputStream output = connection.getOutputStream()) {
         isBodyStarted = true;
         int chunkLength = Bytes.CHUNK_LENGTH;
         if (mode == WriteMode.SINGLE_WRITE) {
-          chunkLength = body.length;
+          chunkLength = contentLength;
           drainTime = startTime + previousAttemptNanos;
         }
-        for (int offset = 0; offset < body.length; ) {
-          int length = Math.min(chunkLength, body.length - offset);
-          output.write(body, offset, length);
+        for (int offset = 0; offset < contentLength; ) {
+          int length = Math.min(chunkLength, contentLength - offset);
+          output.write(request.body(), request.bodyOffset() + offset, length);
           offset += length;
           long elapsedNanos = System.nanoTime() - startTime;
           drainTime = startTime + Math.max(elapsedNanos, computeDrainNanos(offset));

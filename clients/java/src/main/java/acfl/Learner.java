@@ -1,11 +1,12 @@
 package acfl;
 
+import java.util.Collections;
 import java.util.Map;
 
 /**
  * The application's model and one device's data. A parameter map holds each trainable tensor by
  * name, in row-major order. Methods may keep and modify the arrays that they receive, and may
- * return the model's own arrays.
+ * return the model's own arrays. The methods that return a loss must not change the model.
  */
 public interface Learner {
   /** Replaces the model's tensors. frozen is the same for all models of a task. */
@@ -53,5 +54,10 @@ public interface Learner {
    */
   default double computeLoss() {
     return evaluateModel();
+  }
+
+  /** Measures the deployed model, in a sampled round of a task with {@link Task#metrics}. */
+  default Map<String, Metric> computeMetrics() {
+    return Collections.emptyMap();
   }
 }

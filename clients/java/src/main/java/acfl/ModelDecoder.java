@@ -1,5 +1,6 @@
 package acfl;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -27,7 +28,7 @@ record ModelDecoder(
   }
 
   /** Returns the model at path, without storing it. */
-  Map<String, float[]> downloadModel(String path) throws IOException {
+  Model downloadModel(String path) throws IOException {
     try (var download = createDownload(directory.getFile("candidate"), "")) {
       return download.completeBody(sender, path, this::decodeModel);
     }
@@ -37,25 +38,28 @@ record ModelDecoder(
     return new Download(file, key, task.computeMaxModelBytes());
   }
 
-  Map<String, float[]> decodeModel(ByteBuffer body) throws IOException {
-    TensorFile model =
+  /** The result can refer to body. */
+  Model decodeModel(ByteBuffer body) throws IOException {
+    return parseModel(body).validateValues();
+  }
+
+  /** Omits the validation of the values, for a body that has passed it. */
+  Model parseModel(ByteBuffer body) throws IOException {
+    TensorFile file =
         encoding == Encoding.PACKED ? decompressModel(body) : TensorFile.parseBody(body);
-    String baseName = model.getMetadata(BASE_KEY);
-    var offsets = decodeOffsets(model, baseName.isEmpty() ? null : getBase(baseName));
-    Map<String, float[]> parameters = new LinkedHashMap<>();
+    String baseName = file.getMetadata(BASE_KEY);
+    Model offsets = parseOffsets(file, baseName.isEmpty() ? null : getBase(baseName));
+    Map<String, Values> tensors = new LinkedHashMap<>();
     for (TensorSchema schema : task.listTrainableTensors()) {
-      float[] values = offsets.get(schema.name());
-      if (values == null) {
-        values = model.decodeFloats(schema.name(), schema.countElements());
-      } else {
-        float[] origin = reference.decodeValues(schema);
-        for (int index = 0; index < values.length; index++) {
-          values[index] += origin[index];
-        }
-      }
-      parameters.put(schema.name(), values);
+      String name = schema.name();
+      Values offset = offsets.getValues(name);
+      tensors.put(
+          name,
+          offset == null
+              ? file.getValues(name, schema.countElements())
+              : offset.addValues(reference.model.getValues(name)));
     }
-    return parameters;
+    return new Model(tensors);
   }
 
   /** Returns the offsets of model name. It downloads their difference from the stored base. */
@@ -67,37 +71,34 @@ record ModelDecoder(
     }
     String query = stored == null ? "" : "?base=" + Request.escapeComponent(stored.key());
     String path = MODELS_PATH + Request.escapeComponent(name) + query;
-    Map<String, float[]> offsets;
+    Model offsets;
     try (var download = createDownload(file, name)) {
       offsets =
-          download.completeBody(sender, path, body -> decodeOffsets(decompressModel(body), stored));
+          download.completeBody(
+              sender, path, body -> parseOffsets(decompressModel(body), stored).validateValues());
     }
-    var builder = new TensorFileBuilder();
-    offsets.forEach(
-        (tensorName, values) ->
-            builder.addF32(tensorName, TensorFileBuilder.createVectorShape(values.length), values));
-    file.writeContent(name, builder.encodeBody());
+    offsets.saveFile(file, name, new TensorFileBuilder());
     return file.readContent();
   }
 
   /** Returns the offset of each packed tensor of model. base may be null. */
-  private Map<String, float[]> decodeOffsets(TensorFile model, StoredFile.Content base)
+  private Model parseOffsets(TensorFile model, StoredFile.Content base)
       throws InvalidDataException {
     String baseName = model.getMetadata(BASE_KEY);
     if (!baseName.isEmpty() && (base == null || !base.key().equals(baseName))) {
       throw new InvalidDataException("the model's base %s is not the requested one", baseName);
     }
     TensorFile baseFile = baseName.isEmpty() ? null : TensorFile.parseBody(base.body());
-    Map<String, float[]> offsets = new LinkedHashMap<>();
+    Map<String, Values> offsets = new LinkedHashMap<>();
     for (TensorSchema schema : task.listTrainableTensors()) {
       String name = schema.name();
       if (model.header().hasField(Packing.DATA_PREFIX + name)) {
         int length = schema.countElements();
-        float[] baseOffset = baseFile == null ? null : baseFile.decodeFloats(name, length);
-        offsets.put(name, PackedDecoder.decodeOffset(model, name, length, baseOffset));
+        Values baseOffset = baseFile == null ? null : baseFile.getValues(name, length);
+        offsets.put(name, PackedDecoder.getOffset(model, name, length, baseOffset));
       }
     }
-    return offsets;
+    return new Model(offsets);
   }
 
   private static boolean isModelPath(String path) {
@@ -105,7 +106,9 @@ record ModelDecoder(
   }
 
   private TensorFile decompressModel(ByteBuffer body) throws IOException {
-    byte[] content = Bytes.decompressBuffer(body, task.computeMaxModelBytes());
-    return TensorFile.parseBody(ByteBuffer.wrap(content));
+    var content = new ByteArrayOutputStream(body.limit());
+    Bytes.decompressBuffer(
+        body, task.computeMaxModelBytes(), (chunk, length) -> content.write(chunk, 0, length));
+    return TensorFile.parseBody(ByteBuffer.wrap(content.toByteArray()));
   }
 }

@@ -1,10 +1,14 @@
 package acfl;
 
 import java.io.IOException;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
 import javax.net.ssl.SSLSocketFactory;
 
 /** The settings of a {@link Client}, which reads them once, when it is created. */
@@ -17,6 +21,7 @@ public final class Options {
 
   // Keeps arithmetic in nanoseconds from overflowing.
   private static final Duration MAX_TIMEOUT = Duration.ofDays(7);
+  private static final int MAX_ATTRIBUTES_BYTES = 1024;
   private static final String TASK_NAME_PATTERN = "[a-z0-9][a-z0-9_-]{0,62}";
 
   final List<String> endpoints;
@@ -26,6 +31,8 @@ public final class Options {
   Encoding encoding;
   boolean usesModelUrls;
   Locale locale;
+  String attributes = "";
+  Clock clock = Clock.systemUTC();
   Duration requestTimeout = Duration.ofSeconds(15);
   Duration retryTimeout = Duration.ofMinutes(2);
 
@@ -77,6 +84,26 @@ public final class Options {
     return this;
   }
 
+  /** Sets what the task's eligibility compares, such as an app version. The default is none. */
+  public Options setAttributes(Map<String, String> attributes) {
+    var text = new StringJoiner("&");
+    attributes.forEach(
+        (name, value) ->
+            text.add(Request.escapeComponent(name) + "=" + Request.escapeComponent(value)));
+    Arguments.checkArgument(
+        text.length() <= MAX_ATTRIBUTES_BYTES,
+        "the encoded attributes have %d bytes, expected at most %d",
+        text.length(), MAX_ATTRIBUTES_BYTES);
+    this.attributes = text.toString();
+    return this;
+  }
+
+  /** Sets the clock of deferrals and refreshes. The default is the system's. */
+  public Options setClock(Clock clock) {
+    this.clock = clock;
+    return this;
+  }
+
   /** Sets the time without progress after which a request moves to the next node. */
   public Options setRequestTimeout(Duration timeout) {
     requestTimeout = validateTimeout("requestTimeout", timeout, Duration.ofMillis(1));
@@ -87,6 +114,15 @@ public final class Options {
   public Options setRetryTimeout(Duration timeout) {
     retryTimeout = validateTimeout("retryTimeout", timeout, Duration.ZERO);
     return this;
+  }
+
+  Map<String, String> buildHeaders() {
+    Map<String, String> headers = new HashMap<>();
+    headers.put("Prefer", usesModelUrls ? "return=minimal" : "");
+    headers.put("Acfl-Locale", locale == null ? "" : locale.toLanguageTag());
+    headers.put("Acfl-Attributes", attributes);
+    headers.values().removeIf(String::isEmpty);
+    return headers;
   }
 
   private static Duration validateTimeout(String name, Duration timeout, Duration minimum) {

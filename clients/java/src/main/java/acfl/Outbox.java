@@ -5,9 +5,13 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 
@@ -26,7 +30,8 @@ final class Outbox {
   // These refusals concern the credentials, the URL or the cluster, and not the update.
   private static final List<String> PRESERVING_CODES =
       Arrays.asList(
-          "forbidden", "method_not_allowed", "not_found", "task_not_found", "unauthenticated");
+          "forbidden", "method_not_allowed", "not_found", "offset_mismatch", "overloaded",
+          "rate_limited", "task_not_found", "unauthenticated");
   // More sequence conflicts than this mean that two devices are using one client ID.
   private static final int MAX_RENUMBER_COUNT = 2;
   // This exceeds the disk space of an empty outbox.
@@ -77,23 +82,27 @@ final class Outbox {
     long sequence = Math.max(previous.sequence, checkIn.lastSequence()) + 1;
     var entry = new Entry(sequence, exampleCount, checkIn.ticket(), body);
     saveEntry(entry);
-    return sendEntry(entry, 0);
+    return sendEntry(entry, 0, 0);
   }
 
   Optional<Receipt> resumeUpload() throws IOException {
     Entry entry = loadEntry();
-    return entry.body.length == 0 ? Optional.empty() : Optional.of(sendEntry(entry, 0).receipt);
+    // An earlier call may have sent a part of the body.
+    int offset = entry.body.length;
+    return offset == 0 ? Optional.empty() : Optional.of(sendEntry(entry, offset, 0).receipt);
   }
 
-  private Acknowledgment sendEntry(Entry entry, int renumberCount) throws IOException {
+  private Acknowledgment sendEntry(Entry entry, int offset, int renumberCount) throws IOException {
     Map<String, String> headers = new HashMap<>();
     headers.put("Acfl-Ticket", entry.ticket);
     headers.put("Acfl-Example-Count", Integer.toString(entry.exampleCount));
-    String path = clientPath + "/updates/" + entry.sequence;
+    String path =
+        clientPath + "/updates/" + entry.sequence + "?sha256=" + computeDigest(entry.body);
     try {
       Acknowledgment acknowledgment =
           sender.sendRequest(
               new Request("PUT", path, headers, entry.body),
+              new UploadProgress(offset),
               reply ->
                   new Acknowledgment(
                       Receipt.parseBody(reply.readBody(), entry.sequence),
@@ -106,12 +115,21 @@ final class Outbox {
       if (refusal.getCode().equals("sequence_conflict") && renumberCount < MAX_RENUMBER_COUNT) {
         var next = new Entry(entry.sequence + 1, entry.exampleCount, entry.ticket, entry.body);
         saveEntry(next);
-        return sendEntry(next, renumberCount + 1);
+        return sendEntry(next, 0, renumberCount + 1);
       }
       if (!PRESERVING_CODES.contains(refusal.getCode())) {
         removeUpdate(entry.sequence);
       }
       throw refusal;
+    }
+  }
+
+  private static String computeDigest(byte[] body) {
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(body);
+      return String.format(Locale.ROOT, "%064x", new BigInteger(1, digest));
+    } catch (NoSuchAlgorithmException error) {
+      throw new AssertionError("every platform has SHA-256", error);
     }
   }
 

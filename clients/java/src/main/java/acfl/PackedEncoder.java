@@ -1,6 +1,5 @@
 package acfl;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,12 +27,15 @@ final class PackedEncoder {
   private static final double MIN_MAGNITUDE = 1e-18;
   private static final int MAX_GAIN_EXPONENT = 64;
   private static final int GAIN_SEARCH_STEP_COUNT = 13;
+  // Exceeds the magnitude of every integer.
+  private static final int SHIFT = 128;
   private static final Packing[] PACKINGS = Packing.values();
   // The priority up to which each of PACKINGS is used.
   private static final double[] MAX_PRIORITIES = {1.3, 2.6, 15, Double.POSITIVE_INFINITY};
 
   private final Map<String, List<Block>> blocksByName = new LinkedHashMap<>();
 
+  /** writeTensors overwrites delta. */
   void addDelta(TensorSchema schema, float[] delta) {
     int blockLength = Packing.divideRoundingUp(delta.length, selectBlockCount(schema));
     List<Block> blocks = new ArrayList<>();
@@ -89,19 +91,25 @@ final class PackedEncoder {
   private static void writeTensor(TensorFileBuilder builder, String name, List<Block> blocks) {
     byte[] limits = new byte[blocks.size()];
     ByteBuffer scales = Bytes.allocateBuffer(Short.BYTES * blocks.size());
-    var data = new ByteArrayOutputStream();
+    int byteCount = 0;
+    for (int index = 0; index < limits.length; index++) {
+      Block block = blocks.get(index);
+      if (block.packing != null) {
+        limits[index] = (byte) block.packing.limit;
+        byteCount += block.packing.countBytes(block.length);
+      }
+    }
+    ByteBuffer data = Bytes.allocateBuffer(byteCount);
     for (Packing packing : PACKINGS) {
-      for (int index = 0; index < limits.length; index++) {
-        Block block = blocks.get(index);
-        if (limits[index] == 0 && block.maxInteger > 0 && block.maxInteger <= packing.limit) {
-          limits[index] = (byte) packing.limit;
+      for (Block block : blocks) {
+        if (block.packing == packing) {
           scales.putShort((short) (Float.floatToIntBits(block.scale) >> 16));
-          packing.encodeIntegers(block.integers, data);
+          packing.encodeIntegers(block.values, block.begin, block.begin + block.length, data);
         }
       }
     }
     addBytes(builder, Packing.LIMITS_PREFIX + name, limits);
-    addBytes(builder, Packing.DATA_PREFIX + name, data.toByteArray());
+    addBytes(builder, Packing.DATA_PREFIX + name, data.array());
     builder.addTensor(
         TensorFile.SCALE_PREFIX + name,
         "BF16",
@@ -130,8 +138,8 @@ final class PackedEncoder {
     private final double importance;
     private final double sumOfSquares;
 
-    private byte[] integers;
-    private int maxInteger;
+    // Null while every integer is zero.
+    private Packing packing;
     private float scale;
 
     Block(float[] values, int begin, int end) {
@@ -144,7 +152,7 @@ final class PackedEncoder {
         squares += (double) values[index] * values[index];
       }
       // An adaptive optimizer magnifies small blocks, so their errors get a higher weight.
-      double weight = maxMagnitude < MIN_MAGNITUDE ? 0 : Math.pow(squares / length, -0.25);
+      double weight = maxMagnitude < MIN_MAGNITUDE ? 0 : 1 / Math.sqrt(Math.sqrt(squares / length));
       importance = maxMagnitude * Math.sqrt(weight);
       sumOfSquares = weight * squares;
     }
@@ -159,17 +167,24 @@ final class PackedEncoder {
       return ternaryVariance / (limit * limit);
     }
 
+    /** Replaces the values by their integers. */
     void roundValues(double gain, Random random) {
       double priority = gain * importance;
       double probability = Math.min(priority, 1);
       float minScale = (float) (maxMagnitude / (selectLimit(priority) * probability));
       // The next higher BF16 value keeps every integer within the limit.
       scale = Float.intBitsToFloat((Float.floatToIntBits(minScale) + 0x1000f) & ~0xffff);
-      integers = new byte[length];
-      for (int index = 0; index < length; index++) {
-        double exact = values[begin + index] / (scale * probability);
-        integers[index] = (byte) Math.floor(exact + random.nextDouble());
-        maxInteger = Math.max(maxInteger, Math.abs(integers[index]));
+      double factor = 1 / (scale * probability);
+      int maxInteger = 0;
+      for (int index = begin; index < begin + length; index++) {
+        // The sum is positive, so the cast rounds down.
+        double shifted = values[index] * factor + (SHIFT + 0.5) + random.nextInt() * 0x1p-32;
+        int integer = (int) shifted - SHIFT;
+        values[index] = integer;
+        maxInteger = Math.max(maxInteger, Math.abs(integer));
+      }
+      for (int index = PACKINGS.length - 1; index >= 0 && maxInteger > 0; index--) {
+        packing = maxInteger <= PACKINGS[index].limit ? PACKINGS[index] : packing;
       }
     }
   }

@@ -1,6 +1,5 @@
 package acfl;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 
 /**
@@ -20,11 +19,29 @@ enum Packing {
   final int limit;
   private final int digitCount;
   private final int radix;
+  // The digitCount integers of each value of a byte.
+  private final float[] integersByByte;
 
   Packing(int limit, int digitCount) {
     this.limit = limit;
     this.digitCount = digitCount;
     radix = 2 * limit + 1;
+    integersByByte = new float[256 * digitCount];
+    for (int encoded = 0, index = 0; encoded < 256; encoded++) {
+      for (int digits = encoded; index < (encoded + 1) * digitCount; digits /= radix) {
+        integersByByte[index++] = digits % radix - limit;
+      }
+    }
+  }
+
+  static Packing selectPacking(String tensorName, int limit) throws InvalidDataException {
+    for (Packing packing : values()) {
+      if (packing.limit == limit) {
+        return packing;
+      }
+    }
+    throw new InvalidDataException(
+        "tensor %s has a limit other than 0, 1, 2, 7 and 127", tensorName);
   }
 
   static int divideRoundingUp(int dividend, int divisor) {
@@ -35,23 +52,23 @@ enum Packing {
     return divideRoundingUp(valueCount, digitCount);
   }
 
-  void encodeIntegers(byte[] integers, ByteArrayOutputStream output) {
-    for (int begin = 0; begin < integers.length; begin += digitCount) {
+  /** Writes the integers from begin to end as one block. */
+  void encodeIntegers(float[] integers, int begin, int end, ByteBuffer output) {
+    for (; begin < end; begin += digitCount) {
       int encoded = 0;
-      for (int index = Math.min(begin + digitCount, integers.length) - 1; index >= begin; index--) {
-        encoded = radix * encoded + integers[index] + limit;
+      for (int index = Math.min(begin + digitCount, end) - 1; index >= begin; index--) {
+        encoded = radix * encoded + (int) integers[index] + limit;
       }
-      output.write(encoded);
+      output.put((byte) encoded);
     }
   }
 
   /** Reads one block from data, and adds scale times its integers to sums[begin:end]. */
   void addBlock(ByteBuffer data, float scale, float[] sums, int begin, int end) {
     for (int index = begin; index < end; ) {
-      int encoded = data.get() & 0xff;
+      int digitIndex = (data.get() & 0xff) * digitCount;
       for (int byteEnd = Math.min(index + digitCount, end); index < byteEnd; index++) {
-        sums[index] += scale * (encoded % radix - limit);
-        encoded /= radix;
+        sums[index] += scale * integersByByte[digitIndex++];
       }
     }
   }

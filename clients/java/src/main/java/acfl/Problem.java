@@ -1,6 +1,7 @@
 package acfl;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 
@@ -52,6 +53,12 @@ record Problem(int status, String code, String detail, long nextUploadSeconds) {
     return null;
   }
 
+  /** Reports whether failure is one of the device's storage or token source. */
+  static boolean isLocalFailure(Throwable failure) {
+    return (failure instanceof IOException || failure instanceof UncheckedIOException)
+        && !(failure instanceof RefusedException || failure instanceof UnavailableException);
+  }
+
   /** A gateway can send problem documents too, so only these codes identify a node's. */
   private static int getNodeStatus(String code) {
     return switch (code) {
@@ -63,8 +70,8 @@ record Problem(int status, String code, String detail, long nextUploadSeconds) {
       case "method_not_allowed" -> 405;
       case "precondition_failed" -> 412;
       case "body_timeout" -> 408;
-      case "operation_rejected", "sequence_conflict", "sequence_superseded", "task_conflict",
-          TASK_MISMATCH, "window_exhausted" -> 409;
+      case "offset_mismatch", "operation_rejected", "sequence_conflict", "sequence_superseded",
+          "task_conflict", TASK_MISMATCH, "window_exhausted" -> 409;
       case "task_ended", "ticket_expired" -> 410;
       case "body_too_large" -> 413;
       case "infinite_value", "invalid_example_count", "invalid_metadata", "invalid_settings",
@@ -82,7 +89,7 @@ record Problem(int status, String code, String detail, long nextUploadSeconds) {
   }
 
   boolean isRetryable() {
-    return isOutcomeUnknown() || isTransientRefusal();
+    return isOutcomeUnknown() || (isTransientRefusal() && nextUploadSeconds == 0);
   }
 
   private boolean isTransientRefusal() {

@@ -1,7 +1,10 @@
 package acfl;
 
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.FloatBuffer;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -10,9 +13,13 @@ public final class Reference {
   static final String BUCKET_PREFIX = "__bucket__.";
   static final String WEIGHT_PREFIX = "__weight__.";
 
+  private record Sketch(Values weights, CharBuffer buckets) {}
+
+  final Model model;
   private final Task task;
-  // Tensors are decoded on demand, because a mapped file does not count against the heap limit.
+  // The file is mapped, and so does not count against the heap limit.
   private final TensorFile file;
+  private final Map<String, Sketch> sketches = new HashMap<>();
   private final Map<String, Tensor> frozenTensors;
 
   Reference(Task task, ByteBuffer body, Map<String, Tensor> frozenTensors)
@@ -20,10 +27,28 @@ public final class Reference {
     this.task = task;
     this.frozenTensors = frozenTensors;
     file = TensorFile.parseBody(body);
+    model = Model.parseFile(task, file);
     for (TensorSchema schema : task.listTrainableTensors()) {
-      // This reads every tensor once, so that no later call can fail.
-      float[] values = file.decodeFloats(schema.name(), schema.countElements());
-      addToSketch(schema, values, new double[task.signatureSize()]);
+      String name = schema.name();
+      int length = schema.countElements();
+      CharBuffer buckets = file.getData(BUCKET_PREFIX + name, "U16", 2L * length).asCharBuffer();
+      sketches.put(name, new Sketch(file.getValues(WEIGHT_PREFIX + name, length), buckets));
+    }
+  }
+
+  /** Reads every element of a download, so that no later call can fail. */
+  void validateValues() throws InvalidDataException {
+    model.validateValues();
+    for (Map.Entry<String, Sketch> entry : sketches.entrySet()) {
+      entry.getValue().weights.copyFiniteElements(WEIGHT_PREFIX + entry.getKey());
+      for (CharBuffer buckets = entry.getValue().buckets.duplicate(); buckets.hasRemaining(); ) {
+        int bucket = buckets.get();
+        if (bucket >= task.signatureSize()) {
+          throw new InvalidDataException(
+              "tensor %s has bucket %d, but signature_size is %d",
+              entry.getKey(), bucket, task.signatureSize());
+        }
+      }
     }
   }
 
@@ -63,11 +88,7 @@ public final class Reference {
 
   /** Returns a new copy of the initial model's trainable tensors. */
   public Map<String, float[]> copyParameters() {
-    Map<String, float[]> parameters = new LinkedHashMap<>();
-    for (TensorSchema schema : task.listTrainableTensors()) {
-      parameters.put(schema.name(), decodeValues(schema));
-    }
-    return parameters;
+    return model.copyParameters();
   }
 
   /**
@@ -78,14 +99,11 @@ public final class Reference {
    */
   public float[] computeSignature(Map<String, float[]> meanGradient) {
     double[] sums = new double[task.signatureSize()];
-    try {
-      for (TensorSchema schema : task.listTrainableTensors()) {
-        if (!schema.isStatistic() || meanGradient.containsKey(schema.name())) {
-          addToSketch(schema, task.selectValues("gradient", meanGradient, schema), sums);
-        }
+    for (TensorSchema schema : task.listTrainableTensors()) {
+      if (!schema.isStatistic() || meanGradient.containsKey(schema.name())) {
+        float[] gradient = task.selectValues("gradient", meanGradient, schema);
+        addToSketch(sketches.get(schema.name()), gradient, sums);
       }
-    } catch (InvalidDataException error) {
-      throw new AssertionError("the constructor validated the sketch", error);
     }
     float[] signature = new float[sums.length];
     for (int index = 0; index < sums.length; index++) {
@@ -94,26 +112,18 @@ public final class Reference {
     return signature;
   }
 
-  float[] decodeValues(TensorSchema schema) {
-    try {
-      return file.decodeFloats(schema.name(), schema.countElements());
-    } catch (InvalidDataException error) {
-      throw new AssertionError("the constructor validated the model", error);
-    }
-  }
-
-  private void addToSketch(TensorSchema schema, float[] values, double[] sums)
-      throws InvalidDataException {
-    float[] weights = file.decodeFloats(WEIGHT_PREFIX + schema.name(), values.length);
-    ByteBuffer buckets = file.getData(BUCKET_PREFIX + schema.name(), "U16", 2L * values.length);
-    for (int index = 0; index < values.length; index++) {
-      int bucket = buckets.getChar();
-      if (bucket >= sums.length) {
-        throw new InvalidDataException(
-            "tensor %s has bucket %d, but signature_size is %d",
-            schema.name(), bucket, sums.length);
+  private static void addToSketch(Sketch sketch, float[] values, double[] sums) {
+    FloatBuffer weightSource = sketch.weights.viewElements();
+    CharBuffer bucketSource = sketch.buckets.duplicate();
+    float[] weights = new float[Math.min(Bytes.CHUNK_LENGTH, values.length)];
+    char[] buckets = new char[weights.length];
+    for (int begin = 0; begin < values.length; begin += weights.length) {
+      int count = Math.min(weights.length, values.length - begin);
+      weightSource.get(weights, 0, count);
+      bucketSource.get(buckets, 0, count);
+      for (int index = 0; index < count; index++) {
+        sums[buckets[index]] += (double) weights[index] * values[begin + index];
       }
-      sums[bucket] += (double) weights[index] * values[index];
     }
   }
 }

@@ -28,7 +28,7 @@ public final class RefusedException extends IOException {
     return code;
   }
 
-  /** Returns the time until the next round for the code "window_exhausted", and otherwise zero. */
+  /** Returns the time until the next round if the refusal is a deferral, and otherwise zero. */
   public Duration getNextUploadDelay() {
     return nextUploadDelay;
   }

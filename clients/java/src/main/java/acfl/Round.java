@@ -7,238 +7,230 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToDoubleFunction;
 
 /** One execution of {@link Client#runRound}. */
 final class Round {
-  private record Model(Map<String, float[]> parameters, Map<String, Tensor> frozen) {}
-
   private final Client client;
   private final DeploymentStore deployments;
-  private final Learner learner;
+  private final Schedule schedule;
+  private final RoundLearner learner;
   // The finite held-out losses.
   private final Map<ModelSource, Double> losses = new EnumMap<>(ModelSource.class);
-  // The better of the fine-tuned and the local model. Both are null without a finite held-out loss.
-  private ModelSource personalSource;
-  private Map<String, float[]> personalParameters;
   // Null if the device has none.
   private Deployment incumbent;
-  // The model that a failure restores. It is null before the first call of the learner.
-  private Model originalModel;
+  private Optional<Receipt> receipt = Optional.empty();
+  private Answer answer;
+  private String metricsTicket = "";
+  private boolean isEvaluator;
+  private boolean isDeciding;
 
-  Round(Client client, DeploymentStore deployments, Learner learner) {
+  Round(Client client, DeploymentStore deployments, Schedule schedule, RoundLearner learner) {
     this.client = client;
     this.deployments = deployments;
+    this.schedule = schedule;
     this.learner = learner;
   }
 
   /** Restores the learner's model if a step fails. */
   RoundResult runSteps() throws IOException {
     try {
-      return runUnprotectedSteps();
+      Assignment assignment = checkInToCurrentTask();
+      return assignment == null ? keepDeployedModel() : useAssignment(assignment);
     } catch (IOException | RuntimeException | Error failure) {
-      restoreModel(failure);
+      String step = Problem.isLocalFailure(failure) ? "storage" : learner.getStep();
+      learner.restoreModel(failure);
+      reportOutcome("failure", Json.quoteString(step));
       throw failure;
     }
   }
 
-  private RoundResult runUnprotectedSteps() throws IOException {
-    Optional<Receipt> receipt = resumeInterruptedUpload();
-    Assignment assignment;
+  /** Returns null if the round is deferred and needs no model. */
+  private Assignment checkInToCurrentTask() throws IOException {
     try {
-      assignment = checkIn();
+      return checkIn();
     } catch (RefusedException refusal) {
       if (!refusal.getCode().equals(Problem.TASK_MISMATCH)) {
         throw refusal;
       }
-      assignment = checkIn();
     } catch (RuntimeException failure) {
       // An outdated task can cause the failure, and only a check-in would replace it.
       if (!refreshTask(failure)) {
         throw failure;
       }
-      assignment = checkIn();
     }
-    if (assignment.headers.isIncumbentWithdrawn() && incumbent != null) {
-      incumbent = null;
-      deployments.deleteDeployment();
-    }
-    Update update = assignment.signature == null ? null : trainModels(assignment);
-    Decision decision = decideModel(assignment);
-    if (update != null && !receipt.isPresent() && assignment.getNextUploadDelay().isZero()) {
-      receipt = Optional.of(client.uploadUpdate(assignment, update));
-    }
-    decision.saveSelection(deployments, assignment.getTask());
-    loadParameters(Assignment.copyTensors(decision.getParameters()));
-    return new RoundResult(
-        assignment,
-        receipt,
-        Collections.unmodifiableMap(losses),
-        decision.getSource(),
-        decision.getReason());
-  }
-
-  private Decision decideModel(Assignment assignment) throws IOException {
-    Decision.LossFunction lossFunction =
-        parameters -> {
-          if (assignment.signature == null) {
-            return Double.NaN;
-          }
-          loadParameters(Assignment.copyTensors(parameters));
-          return learner.computeLoss();
-        };
-    var decision = new Decision(lossFunction, assignment, incumbent, client.getReference());
-    if (personalSource == null) {
-      return decision;
-    }
-    double sharedLoss = losses.getOrDefault(ModelSource.SERVED, Double.NaN);
-    if (decision.getSource() != ModelSource.SERVED) {
-      loadParameters(Assignment.copyTensors(decision.getParameters()));
-      sharedLoss = evaluateModel();
-    }
-    if (!Double.isFinite(sharedLoss) || losses.get(personalSource) < sharedLoss) {
-      String entry = personalSource == ModelSource.LOCAL ? "" : assignment.headers.headEntry();
-      decision.addCandidate(personalSource, personalParameters, entry);
-    }
-    return decision;
-  }
-
-  private Optional<Receipt> resumeInterruptedUpload() throws IOException {
-    try {
-      return client.resumeUpload();
-    } catch (RefusedException refusal) {
-      if (client.hasPendingUpload()) {
-        throw refusal;
-      }
-      Client.LOGGER.warning("the update of an interrupted round was refused: " + refusal);
-      return Optional.empty();
-    }
+    return checkIn();
   }
 
   /** Reports whether the task or its settings have changed. Adds its own error to failure. */
   private boolean refreshTask(RuntimeException failure) {
     try {
-      return originalModel != null && client.refreshTask();
+      return learner.isUsed() && client.refreshTask();
     } catch (IOException | RuntimeException secondFailure) {
-      addSuppressedFailure(failure, secondFailure);
+      RoundLearner.addSuppressedFailure(failure, secondFailure);
       return false;
     }
   }
 
-  private static void addSuppressedFailure(Throwable failure, Throwable secondFailure) {
-    if (secondFailure != failure) {
-      failure.addSuppressed(secondFailure);
-    }
-  }
-
   private Assignment checkIn() throws IOException {
+    answer = client.findSuspension();
+    if (answer == null && !receipt.isPresent()) {
+      receipt = client.resumeInterruptedUpload();
+    }
     Reference reference = client.getReference();
     incumbent = deployments.loadDeployment(client.getTask());
-    if (originalModel == null) {
-      originalModel = exportModel(reference);
+    learner.setTask(reference, getDeployedModel());
+    if (answer != null) {
+      return null;
     }
-    loadParameters(reference.copyParameters());
-    Map<String, float[]> gradient = learner.computeGradient();
-    float[] signature = gradient.isEmpty() ? null : reference.computeSignature(gradient);
-    ToDoubleFunction<Map<String, float[]>> evaluator =
-        parameters -> {
-          learner.loadParameters(parameters, reference.getFrozenTensors());
-          return learner.evaluateModel();
-        };
-    // The cluster delays its releases for the reports of the devices that offer to evaluate.
-    boolean isEvaluator = signature != null && !Double.isNaN(evaluateModel());
-    boolean isDeciding = isEvaluator || (signature != null && !Double.isNaN(learner.computeLoss()));
     String incumbentEntry = incumbent == null ? "" : incumbent.entry();
-    return client.checkIn(signature, isEvaluator ? evaluator : null, isDeciding, incumbentEntry);
-  }
-
-  /** Never pairs parameters with frozen tensors that they may not belong to. */
-  private Model exportModel(Reference reference) {
-    Map<String, float[]> parameters;
     try {
-      parameters = exportCopy();
-    } catch (RuntimeException failure) {
-      // A learner need not have a model before the first call of loadParameters.
-      Client.LOGGER.fine("the learner exports no model to restore after a failure: " + failure);
-      parameters = Collections.emptyMap();
-    }
-    Map<String, Tensor> frozen = parameters.isEmpty() ? null : learner.exportFrozenTensors();
-    if (frozen != null) {
-      return new Model(parameters, frozen);
-    }
-    if (parameters.isEmpty() || !reference.getFrozenTensors().isEmpty()) {
-      parameters = incumbent == null ? reference.copyParameters() : incumbent.parameters();
-    }
-    return new Model(parameters, reference.getFrozenTensors());
-  }
-
-  private void restoreModel(Throwable failure) {
-    try {
-      if (originalModel != null) {
-        learner.loadParameters(originalModel.parameters, originalModel.frozen);
+      AskReply reply = client.sendAsk(incumbentEntry);
+      answer = reply.answer();
+      if (reply.isDeferred() && !isRefreshRequired(reply)) {
+        return null;
       }
-    } catch (RuntimeException secondFailure) {
-      addSuppressedFailure(failure, secondFailure);
+      metricsTicket = reply.metricsTicket();
+      // The update of an interrupted round is this round's upload.
+      boolean isTraining = !reply.isDeferred() && !receipt.isPresent();
+      float[] signature = isTraining ? learner.computeSignature() : null;
+      boolean mayHaveData = !isTraining || signature != null;
+      // The cluster delays its releases for the reports of the devices that offer to evaluate.
+      isEvaluator = mayHaveData && !Double.isNaN(learner.evaluateModel(reference.model));
+      isDeciding =
+          mayHaveData && (!Double.isNaN(learner.computeLoss(reference.model)) || isEvaluator);
+      learner.setStep("download");
+      return client.checkIn(
+          signature, isEvaluator ? learner::evaluateModel : null, isDeciding, incumbentEntry);
+    } catch (RefusedException refusal) {
+      answer = Answer.convertRefusal(refusal, answer == null ? 0 : answer.group());
+      if (answer == null) {
+        throw refusal;
+      }
+      metricsTicket = "";
+      return null;
     }
   }
 
-  private Update trainModels(Assignment assignment) throws IOException {
+  private boolean isRefreshRequired(AskReply reply) throws IOException {
+    if (incumbent == null || reply.retryAfterSeconds() > 0) {
+      return incumbent == null;
+    }
+    return schedule.isRefreshDue()
+        || reply.isIncumbentWithdrawn()
+        || (reply.isEvaluationRequested()
+            && !Double.isNaN(learner.evaluateModel(client.getReference().model)));
+  }
+
+  private Model getDeployedModel() throws IOException {
+    return incumbent == null ? client.getReference().model : incumbent.model();
+  }
+
+  private RoundResult keepDeployedModel() throws IOException {
+    Model model = getDeployedModel();
+    learner.deployModel(model);
+    var headers = Assignment.Headers.createWithoutReply(answer, client.loadVersionFloor());
+    return new RoundResult(
+        new Assignment(headers, model, model, null, client.getTask()),
+        receipt,
+        Collections.emptyMap(),
+        incumbent == null ? ModelSource.INITIAL : ModelSource.INCUMBENT,
+        "the round was deferred, so the deployed model stays");
+  }
+
+  private RoundResult useAssignment(Assignment assignment) throws IOException {
+    metricsTicket = assignment.headers.metricsTicket();
+    if (answer.deferral().isPresent()) {
+      assignment.answer = answer;
+    }
+    if (assignment.headers.isIncumbentWithdrawn() && incumbent != null) {
+      incumbent = null;
+      deployments.deleteDeployment();
+    }
+    if (isEvaluator) {
+      recordLoss(ModelSource.SERVED, learner.evaluateModel(assignment.model));
+    }
+    Decision.LossFunction lossFunction = isDeciding ? learner::computeLoss : model -> Double.NaN;
+    var decision = new Decision(lossFunction, assignment, incumbent, client.getReference());
+    if (assignment.signature != null && !assignment.getDeferral().isPresent()) {
+      Update.Body body = trainModels(assignment, decision);
+      learner.setStep("upload");
+      receipt = Optional.of(client.uploadBody(assignment, body));
+    }
+    decision.saveSelection(deployments, assignment.getTask());
+    schedule.recordRefresh();
+    learner.deployModel(decision.getModel());
+    return new RoundResult(
+        assignment,
+        receipt,
+        Collections.unmodifiableMap(losses),
+        decision.getSource(),
+        decision.getReason(),
+        reportMetrics(assignment.getTask()));
+  }
+
+  /** Gives decision the local or the fine-tuned model if its held-out loss is the lowest. */
+  private Update.Body trainModels(Assignment assignment, Decision decision) throws IOException {
     Object clientConfig = assignment.getTask().clientConfig();
-    double servedLoss = assignment.servedLoss;
-    if (Double.isNaN(servedLoss)) {
-      loadParameters(assignment.copyParameters());
-      servedLoss = evaluateModel();
-    }
-    recordLoss(ModelSource.SERVED, assignment.parameters, servedLoss);
-    loadParameters(assignment.copyTrainingParameters());
-    Map<String, float[]> start = exportCopy();
-    int exampleCount = learner.trainModel(clientConfig);
-    Map<String, float[]> trained = exportCopy();
-    // A round that skips its upload must not deploy a diverged model either.
-    new Update(start, trained, exampleCount).validateDeltas(assignment);
-    recordLoss(ModelSource.FINE_TUNED, trained, evaluateModel());
+    double lowestLoss = isEvaluator ? learner.evaluateModel(decision.getModel()) : Double.NaN;
     double localLoss = Double.NaN;
-    if (!losses.isEmpty()) {
-      loadParameters(client.getReference().copyParameters());
-      learner.trainModel(clientConfig);
-      Map<String, float[]> local = exportCopy();
-      localLoss = evaluateModel();
+    if (isEvaluator && !assignment.skipsLocal()) {
+      learner.trainModel(client.getReference().model, clientConfig);
+      localLoss = learner.evaluateTrainedModel();
       // A diverged local model is no candidate, and must not stop the rounds.
-      if (local.values().stream().allMatch(Round::isFinite)) {
-        recordLoss(ModelSource.LOCAL, local, localLoss);
+      if (learner.isTrainedModelFinite()
+          && recordLoss(ModelSource.LOCAL, localLoss)
+          && !(lowestLoss <= localLoss)) {
+        // The fine-tuned model is preferred to an equal local one.
+        lowestLoss = Math.nextUp(localLoss);
+        decision.setPersonalModel(ModelSource.LOCAL, "", learner);
       }
     }
-    return new Update(start, trained, exampleCount, servedLoss, localLoss);
+    Model start = learner.captureLoadedModel(assignment.trainingModel);
+    int exampleCount = learner.trainModel(assignment.trainingModel, clientConfig);
+    double servedLoss = losses.getOrDefault(ModelSource.SERVED, Double.NaN);
+    Update.Body body =
+        new Update(null, learner.exportParameters(), exampleCount, servedLoss, localLoss)
+            .encodeBody(assignment, start, client.selectEncoding(assignment.getTask()));
+    double loss = isEvaluator ? learner.evaluateTrainedModel() : Double.NaN;
+    if (recordLoss(ModelSource.FINE_TUNED, loss) && !(lowestLoss <= loss)) {
+      decision.setPersonalModel(ModelSource.FINE_TUNED, assignment.headers.headEntry(), learner);
+    }
+    return body;
   }
 
-  private static boolean isFinite(float[] values) {
-    return Float.isFinite(TensorFileBuilder.findMaxMagnitude(values, 0, values.length));
-  }
-
-  private double evaluateModel() throws IOException {
-    Exchange.throwIfInterrupted();
-    return learner.evaluateModel();
-  }
-
-  /** Records a finite held-out loss, and keeps the best model that was trained on this device. */
-  private void recordLoss(ModelSource source, Map<String, float[]> parameters, double loss) {
+  /** Records loss if it is finite, and reports whether it is. */
+  private boolean recordLoss(ModelSource source, double loss) {
     if (Double.isFinite(loss)) {
       losses.put(source, loss);
-      if (source != ModelSource.SERVED
-          && (personalSource == null || loss < losses.get(personalSource))) {
-        personalSource = source;
-        personalParameters = parameters;
-      }
+    }
+    return Double.isFinite(loss);
+  }
+
+  private Optional<Exception> reportMetrics(Task task) {
+    try {
+      boolean isMeasured = !metricsTicket.isEmpty() && !task.metrics().isEmpty();
+      return reportOutcome(
+          "metrics", isMeasured ? Metric.encodeMetrics(learner.computeMetrics()) : "{}");
+    } catch (RuntimeException failure) {
+      reportOutcome("metrics", "{}");
+      return Optional.of(failure);
     }
   }
 
-  private void loadParameters(Map<String, float[]> parameters) throws IOException {
-    learner.loadParameters(parameters, client.getReference().getFrozenTensors());
-    // Training or a gradient follows, which a stopped job must not start.
-    Exchange.throwIfInterrupted();
-  }
-
-  private Map<String, float[]> exportCopy() {
-    return Assignment.copyTensors(learner.exportParameters());
+  /** Makes one attempt to report a JSON value, and returns a refusal of that value. */
+  private Optional<Exception> reportOutcome(String field, String value) {
+    try {
+      if (!metricsTicket.isEmpty()) {
+        client.sendMetricsReport(
+            "{\"ticket\":" + Json.quoteString(metricsTicket) + ",\"" + field + "\":" + value + "}");
+      }
+    } catch (IOException | RuntimeException failure) {
+      Client.LOGGER.info("omitting the metrics report: " + failure);
+      if (failure instanceof RefusedException refusal
+          && (refusal.getStatus() == 413 || refusal.getStatus() == 422)) {
+        return Optional.of(refusal);
+      }
+    }
+    return Optional.empty();
   }
 }

@@ -6,19 +6,31 @@ import java.util.Optional;
 /**
  * The outcome of {@link Client#runRound}.
  *
- * @param receipt empty if the device has no data, or the round skipped its upload because of {@link
- *     Assignment#getNextUploadDelay}
- * @param losses the held-out loss of the served, the fine-tuned and the local model; empty without
- *     held-out data
+ * @param assignment has the deployed model if a deferred round has requested none
+ * @param receipt empty if the device has no data, or {@link Assignment#getDeferral} is present
+ * @param losses the held-out losses of those of the served, the fine-tuned and the local model that
+ *     the round had; empty without held-out data
  * @param bestSource the model to deploy, which the learner now holds
  * @param reason explains bestSource in one sentence, whose wording can change between releases
+ * @param metricsError the failure of {@link Learner#computeMetrics}, or the refusal of its result
  */
 public record RoundResult(
     Assignment assignment,
     Optional<Receipt> receipt,
     Map<ModelSource, Double> losses,
     ModelSource bestSource,
-    String reason) {
+    String reason,
+    Optional<Exception> metricsError) {
+
+  /** Creates a result without a metrics error. */
+  public RoundResult(
+      Assignment assignment,
+      Optional<Receipt> receipt,
+      Map<ModelSource, Double> losses,
+      ModelSource bestSource,
+      String reason) {
+    this(assignment, receipt, losses, bestSource, reason, Optional.empty());
+  }
 
   /** The models of a round. */
   public enum ModelSource {

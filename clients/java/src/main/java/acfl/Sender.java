@@ -35,41 +35,58 @@ final class Sender {
   private final Options.TokenSource tokenSource;
   private final Duration requestTimeout;
   private final Duration retryTimeout;
-  private final boolean isSinglePass;
+  private final int maxAttemptCount;
 
   Sender(Options options) {
+    this(options, options.taskPath);
+  }
+
+  Sender(Options options, String taskPath) {
     endpoints = new ArrayList<>();
     for (String address : options.endpoints) {
-      endpoints.add(new Endpoint(address, options));
+      endpoints.add(new Endpoint(address, taskPath, options));
     }
     // A random order spreads clients, and a failed node's clients, over the nodes.
     Collections.shuffle(endpoints);
     tokenSource = options.tokenSource;
     requestTimeout = options.requestTimeout;
     retryTimeout = options.retryTimeout;
-    isSinglePass = false;
+    maxAttemptCount = Integer.MAX_VALUE;
   }
 
-  private Sender(Sender source) {
+  private Sender(Sender source, int maxAttemptCount) {
     endpoints = source.endpoints;
     tokenSource = source.tokenSource;
     requestTimeout = source.requestTimeout;
     retryTimeout = source.retryTimeout;
-    isSinglePass = true;
+    this.maxAttemptCount = maxAttemptCount;
   }
 
-  /** Returns a sender that makes at most one attempt of a request on each endpoint. */
-  Sender createSinglePassSender() {
-    return new Sender(this);
+  /** Returns a sender that makes at most this many attempts of a request. */
+  Sender limitAttempts(int count) {
+    return new Sender(this, count);
+  }
+
+  int countEndpoints() {
+    return endpoints.size();
   }
 
   <T> T sendRequest(Request request, ReplyReader<T> reader) throws IOException {
-    var retries = new Retries(request);
+    return sendRequest(request, null, reader);
+  }
+
+  /** upload is null unless request is a resumable PUT. */
+  <T> T sendRequest(Request request, UploadProgress upload, ReplyReader<T> reader)
+      throws IOException {
+    var retries = new Retries(request, upload);
     while (true) {
       Exchange.throwIfInterrupted();
       String token = getToken();
       try {
-        return sendAttempt(request, token, reader, retries, 0);
+        Request remainder = upload == null ? request : upload.takeRemainder(request);
+        return sendAttempt(remainder, token, reader, retries, 0);
+      } catch (RewindException rewind) {
+        retries.recordProgress();
       } catch (RefusedException | UnavailableException permanent) {
         throw permanent;
       } catch (IOException failure) {
@@ -87,13 +104,7 @@ final class Sender {
       throws IOException {
     HttpURLConnection connection = endpoints.get(0).createConnection(request.path());
     try (var exchange = new Exchange(connection, requestTimeout)) {
-      long startTime = System.nanoTime();
-      try {
-        exchange.sendRequest(request, token, retries.writeMode, retries.attemptNanos);
-      } finally {
-        retries.attemptNanos = System.nanoTime() - startTime;
-        retries.writeMode = exchange.selectNextMode(retries.writeMode);
-      }
+      retries.sendRequest(exchange, request, token);
       int status = exchange.getStatus();
       boolean hasRange = request.headers().containsKey("Range");
       if (status / 100 == 2 || (status == Exchange.HTTP_RANGE_NOT_SATISFIABLE && hasRange)) {
@@ -104,10 +115,13 @@ final class Sender {
       if ((status == 307 || status == 308)
           && Request.isApiPath(location)
           && redirectCount < MAX_REDIRECT_COUNT) {
-        var redirected = new Request(request.method(), location, request.headers(), request.body());
-        return sendAttempt(redirected, token, reader, retries, redirectCount + 1);
+        return sendAttempt(request.replacePath(location), token, reader, retries, redirectCount + 1);
       }
       Problem problem = Problem.readReply(exchange);
+      long heldBytes = exchange.findIntegerHeader("Upload-Offset");
+      if (retries.upload != null && retries.upload.rewindOffset(request, problem, heldBytes)) {
+        throw new RewindException();
+      }
       throw problem.isRetryable()
           ? new RetryableReplyException(problem, exchange.parseRetryAfterMillis())
           : new RefusedException(problem);
@@ -145,6 +159,8 @@ final class Sender {
   /** The failures of one request. */
   private final class Retries {
     private final String description;
+    private final UploadProgress upload;
+    private int heldBytes;
     private int failureCount;
     private int consecutiveCertificateFailureCount;
     private long firstFailureTime;
@@ -152,8 +168,33 @@ final class Sender {
     private boolean isOutcomeUnknown;
     private Exchange.WriteMode writeMode = Exchange.WriteMode.PLAIN;
 
-    Retries(Request request) {
+    Retries(Request request, UploadProgress upload) {
       description = request.method() + " " + request.path();
+      this.upload = upload;
+    }
+
+    void sendRequest(Exchange exchange, Request request, String token) throws IOException {
+      // An upload's query must not reset the mode that reveals an early refusal of its content.
+      if (request.getContentLength() == 0) {
+        exchange.sendRequest(request, token, Exchange.WriteMode.PLAIN, 0);
+        return;
+      }
+      long startTime = System.nanoTime();
+      try {
+        exchange.sendRequest(request, token, writeMode, attemptNanos);
+      } finally {
+        attemptNanos = System.nanoTime() - startTime;
+        writeMode = exchange.selectNextMode(writeMode);
+      }
+    }
+
+    /** Restarts the retry timeout and the backoff if the cluster holds more bytes than before. */
+    void recordProgress() {
+      if (upload.getMaxHeldBytes() > heldBytes) {
+        heldBytes = upload.getMaxHeldBytes();
+        failureCount = 0;
+        writeMode = Exchange.WriteMode.PLAIN;
+      }
     }
 
     /** Selects the next endpoint and sleeps, or throws if no further attempt is to be made. */
@@ -181,9 +222,9 @@ final class Sender {
         throw new UnavailableException(
             description + ": no endpoint has a trusted certificate", failure, isOutcomeUnknown);
       }
-      if (isSinglePass && failureCount == endpoints.size()) {
+      if (failureCount == maxAttemptCount) {
         throw new UnavailableException(
-            description + " failed on every endpoint", failure, isOutcomeUnknown);
+            description + " failed " + failureCount + " times", failure, isOutcomeUnknown);
       }
       Duration elapsed = Duration.ofNanos(System.nanoTime() - firstFailureTime);
       if (elapsed.plusMillis(delayMillis).compareTo(retryTimeout) > 0) {
@@ -203,6 +244,11 @@ final class Sender {
       return (long)
           (Math.min(limit, MAX_BACKOFF_MILLIS) * ThreadLocalRandom.current().nextDouble(0.5, 1));
     }
+  }
+
+  /** An upload continues at once from an earlier offset. */
+  private static final class RewindException extends IOException {
+    private static final long serialVersionUID = 1;
   }
 
   static final class RetryableReplyException extends IOException {

@@ -103,8 +103,7 @@ record StoredFile(Path path) {
 
   void writeContent(String key, byte[] body) {
     try (var writer = new Writer(path, key)) {
-      writer.startBody();
-      writer.appendBytes(body, body.length);
+      writer.startBody(body);
       writer.commitFile();
     }
   }
@@ -167,14 +166,41 @@ record StoredFile(Path path) {
 
     /** Discards any earlier body. */
     void startBody() {
+      discardContent();
       try {
-        output.setLength(0);
         output.writeInt(FORMAT_VERSION);
         output.writeUTF(key);
         bodyLength = 0;
       } catch (IOException error) {
         throw new UncheckedIOException(error);
       }
+    }
+
+    void startBody(byte[] firstBytes) {
+      startBody();
+      appendBytes(firstBytes, firstBytes.length);
+    }
+
+    /** Frees the disk space, which a mapping would retain after close, and invalidates mappings. */
+    void discardContent() {
+      try {
+        output.setLength(0);
+      } catch (IOException error) {
+        throw new UncheckedIOException(error);
+      }
+    }
+
+    /** Appends zeros, and returns them for writing. A full disk fails here, not in the mapping. */
+    ByteBuffer appendZeros(long length) {
+      byte[] zeros = new byte[Bytes.CHUNK_LENGTH];
+      for (long offset = 0; offset < length; offset += zeros.length) {
+        appendBytes(zeros, (int) Math.min(zeros.length, length - offset));
+      }
+      return runUnchecked(
+          () ->
+              output
+                  .getChannel()
+                  .map(FileChannel.MapMode.READ_WRITE, output.length() - length, length));
     }
 
     void appendBytes(byte[] chunk, int length) {

@@ -11,6 +11,7 @@ import java.util.Map;
  *
  * @param maxAbsoluteValue the largest magnitude that the cluster accepts in a tensor
  * @param clientConfig the operator's JSON value: a Map, List, String, Long, Double, Boolean or null
+ * @param metrics the names that {@link Learner#computeMetrics} may return
  */
 public record Task(
     String id,
@@ -18,9 +19,23 @@ public record Task(
     int signatureSize,
     double maxAbsoluteValue,
     Object clientConfig,
-    long settingsVersion) {
+    long settingsVersion,
+    List<String> metrics) {
   // Fits the four header entries of a packed tensor with the longest name.
   private static final int MAX_HEADER_BYTES_PER_TENSOR = 8192;
+
+  /** Creates a task without metrics. */
+  public Task(
+      String id,
+      List<TensorSchema> tensors,
+      int signatureSize,
+      double maxAbsoluteValue,
+      Object clientConfig,
+      long settingsVersion) {
+    this(
+        id, tensors, signatureSize, maxAbsoluteValue, clientConfig, settingsVersion,
+        Collections.emptyList());
+  }
 
   static Task parseBody(ByteBuffer body) throws InvalidDataException {
     JsonObject json = Json.parseObject(body);
@@ -34,7 +49,8 @@ public record Task(
         json.getField("signature_size", Long.class).intValue(),
         json.getObject("limits").getField("max_absolute_value", Number.class).doubleValue(),
         json.fields().get("client_config"),
-        json.getField("settings_version", Long.class));
+        json.getField("settings_version", Long.class),
+        json.hasField("metrics") ? json.getList("metrics", String.class) : Collections.emptyList());
   }
 
   /** Returns the tensors that a parameter map holds. */

@@ -79,7 +79,7 @@ final class TaskCache {
   /** Downloads the task, and reports whether its ID or its settings version has changed. */
   boolean refreshTask() throws IOException {
     Task previous = getTask();
-    Task current = downloadTask(sender.createSinglePassSender());
+    Task current = downloadTask(sender.limitAttempts(sender.countEndpoints()));
     if (!current.id().equals(previous.id())) {
       invalidateTask();
       return true;
@@ -175,22 +175,23 @@ final class TaskCache {
 
   /** Stores the expanded reference once it is validated, and returns the mapped body. */
   private ByteBuffer downloadReference(Task source) throws IOException {
-    Download.Decoder<byte[]> decoder =
-        body -> {
-          byte[] expanded = CompressedReference.expandBody(source, body);
-          new Reference(source, ByteBuffer.wrap(expanded), Collections.emptyMap());
-          return expanded;
-        };
     StoredFile file = directory.getFile(REFERENCE_FILE);
     file.deleteFile();
-    byte[] expanded;
-    try (var download = new Download(file, source.id(), StoredFile.MAX_BODY_BYTES)) {
-      expanded =
-          download.completeBody(
-              sender, REFERENCE_PATH, reply -> verifyReplyTask(source, reply), decoder);
+    try (var writer = new StoredFile.Writer(file.path(), formatCacheKey(source));
+        var download =
+            new Download(directory.getFile("candidate"), "", StoredFile.MAX_BODY_BYTES)) {
+      download.completeBody(
+          sender,
+          REFERENCE_PATH,
+          reply -> verifyReplyTask(source, reply),
+          body -> {
+            CompressedReference.expandBody(source, body, writer);
+            new Reference(source, writer.mapBody(), Collections.emptyMap()).validateValues();
+            return null;
+          });
       download.discardBody();
+      writer.commitFile();
     }
-    file.writeContent(formatCacheKey(source), expanded);
     return file.readContent().body();
   }
 

@@ -47,42 +47,51 @@ record TensorFile(JsonObject header, ByteBuffer data) {
   }
 
   float[] decodeFloats(String name, int length) throws InvalidDataException {
+    return getValues(name, length).copyFiniteElements(name);
+  }
+
+  /** Validates the tensor's layout, but not its elements. */
+  Values getValues(String name, int length) throws InvalidDataException {
     String dtype = getTensor(name).getDtype();
-    float[] values = new float[length];
-    switch (dtype) {
-      case "F32" -> getData(name, dtype, 4L * length).asFloatBuffer().get(values);
-      case "F16", "BF16" -> {
-        ByteBuffer elements = getData(name, dtype, 2L * length);
-        boolean isF16 = dtype.equals("F16");
-        for (int index = 0; index < length; index++) {
-          short bits = elements.getShort();
-          values[index] = isF16 ? decodeF16(bits) : Float.intBitsToFloat(bits << 16);
-        }
-      }
-      case "I8" -> decodeI8(name, values);
+    return switch (dtype) {
+      case "F32" -> Values.wrapBuffer(getData(name, dtype, 4L * length).asFloatBuffer());
+      case "F16", "BF16" -> getHalfValues(getData(name, dtype, 2L * length), dtype.equals("F16"));
+      case "I8" -> getI8Values(name, length);
       default ->
           throw new InvalidDataException(
               "tensor %s has dtype %s, expected F32, F16, BF16 or I8", name, dtype);
-    }
-    if (!Float.isFinite(TensorFileBuilder.findMaxMagnitude(values, 0, length))) {
-      throw new InvalidDataException("tensor %s has a value that is not finite", name);
-    }
-    return values;
+    };
   }
 
-  private void decodeI8(String name, float[] values) throws InvalidDataException {
-    ByteBuffer elements = getData(name, "I8", values.length);
+  private static Values getHalfValues(ByteBuffer elements, boolean isF16) {
+    return new Values(
+        elements.limit() / Short.BYTES,
+        output -> {
+          for (int index = 0; index < output.length; index++) {
+            short bits = elements.getShort(Short.BYTES * index);
+            output[index] = isF16 ? decodeF16(bits) : Float.intBitsToFloat(bits << 16);
+          }
+        });
+  }
+
+  private Values getI8Values(String name, int length) throws InvalidDataException {
+    ByteBuffer elements = getData(name, "I8", length);
     int rowCount = getTensor(SCALE_PREFIX + name).getData().limit() / Float.BYTES;
-    if (rowCount == 0 || values.length % rowCount != 0) {
+    if (rowCount == 0 || length % rowCount != 0) {
       throw new InvalidDataException(
-          "tensor %s has %d scales for %d elements", name, rowCount, values.length);
+          "tensor %s has %d scales for %d elements", name, rowCount, length);
     }
-    int index = 0;
-    for (float scale : decodeFloats(SCALE_PREFIX + name, rowCount)) {
-      for (int end = index + values.length / rowCount; index < end; index++) {
-        values[index] = scale * elements.get();
-      }
-    }
+    float[] scales = decodeFloats(SCALE_PREFIX + name, rowCount);
+    return new Values(
+        length,
+        output -> {
+          int index = 0;
+          for (float scale : scales) {
+            for (int end = index + length / rowCount; index < end; index++) {
+              output[index] = scale * elements.get(index);
+            }
+          }
+        });
   }
 
   private static float decodeF16(short bits) {

@@ -1,8 +1,8 @@
 package acfl;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -22,18 +22,20 @@ final class TensorFileBuilder {
 
   private final StringJoiner entries = new StringJoiner(",");
   private final StringJoiner metadata = new StringJoiner(",");
-  private final ByteArrayOutputStream data = new ByteArrayOutputStream();
+  private final List<byte[]> data = new ArrayList<>();
+  private int dataLength;
 
   static List<Long> createVectorShape(long length) {
     return Collections.singletonList(length);
   }
 
   static float findMaxMagnitude(float[] values, int begin, int end) {
-    float magnitude = 0;
+    // The bits of magnitudes have their order, with NaN last, and compare faster.
+    int maxBits = 0;
     for (int index = begin; index < end; index++) {
-      magnitude = Math.max(magnitude, Math.abs(values[index]));
+      maxBits = Math.max(maxBits, Float.floatToRawIntBits(values[index]) & Integer.MAX_VALUE);
     }
-    return magnitude;
+    return Float.intBitsToFloat(maxBits);
   }
 
   void addMetadata(String key, String value) {
@@ -41,8 +43,9 @@ final class TensorFileBuilder {
   }
 
   void addTensor(String name, String dtype, List<Long> shape, byte[] bytes) {
-    declareTensor(name, dtype, shape, data.size(), data.size() + bytes.length);
-    data.write(bytes, 0, bytes.length);
+    declareTensor(name, dtype, shape, dataLength, dataLength + bytes.length);
+    data.add(bytes);
+    dataLength += bytes.length;
   }
 
   /** Adds only the header's entry of a tensor. */
@@ -95,18 +98,14 @@ final class TensorFileBuilder {
   }
 
   byte[] encodeBody() {
-    return allocateBody(data.size()).put(data.toByteArray()).array();
-  }
-
-  /** Returns a buffer with the header, whose remaining dataLength bytes the caller fills. */
-  ByteBuffer allocateBody(int dataLength) {
     String fields = entries.length() == 0 ? "" : "," + entries;
     byte[] header =
         ("{\"" + TensorFile.METADATA_KEY + "\":{" + metadata + "}" + fields + "}")
             .getBytes(StandardCharsets.UTF_8);
-    return Bytes.allocateBuffer(Long.BYTES + header.length + dataLength)
-        .putLong(header.length)
-        .put(header);
+    ByteBuffer body = Bytes.allocateBuffer(Long.BYTES + header.length + dataLength);
+    body.putLong(header.length).put(header);
+    data.forEach(body::put);
+    return body.array();
   }
 
   private static float computeI8Scale(float[] values, int begin, int end) {

@@ -1,7 +1,7 @@
 package acfl;
 
 import java.util.Map;
-import java.util.Random;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The result of local training. The cluster receives trained minus start.
@@ -24,7 +24,20 @@ public record Update(
     this(start, trained, exampleCount, Double.NaN, Double.NaN);
   }
 
-  byte[] encodeBody(Assignment assignment, Encoding encoding, Random random) {
+  /** An encoded update. */
+  record Body(byte[] bytes, int exampleCount) {}
+
+  Body encodeBody(Assignment assignment, Encoding encoding) {
+    for (TensorSchema schema : assignment.getTask().listTrainableTensors()) {
+      Arguments.checkArgument(
+          assignment.getTask().selectValues("start", start, schema) != trained.get(schema.name()),
+          "start and trained share the array of tensor %s: copy it before training", schema.name());
+    }
+    return encodeBody(assignment, Model.wrapParameters(start), encoding);
+  }
+
+  /** Uses startModel instead of start. */
+  Body encodeBody(Assignment assignment, Model startModel, Encoding encoding) {
     Arguments.checkArgument(
         assignment.signature != null, "assignment has no ticket: its check-in had no signature");
     Arguments.checkArgument(
@@ -32,7 +45,7 @@ public record Update(
     var builder = new TensorFileBuilder();
     var packedEncoder = new PackedEncoder();
     for (TensorSchema schema : assignment.getTask().listTrainableTensors()) {
-      float[] delta = computeDelta(assignment, schema);
+      float[] delta = computeDelta(assignment, startModel, schema);
       if (encoding == Encoding.F32 || schema.isStatistic()) {
         builder.addF32(schema.name(), schema.shape(), delta);
       } else if (encoding == Encoding.PACKED && delta.length >= PackedEncoder.MIN_TENSOR_LENGTH) {
@@ -41,34 +54,25 @@ public record Update(
         builder.addI8(schema.name(), schema.shape(), delta);
       }
     }
-    packedEncoder.writeTensors(builder, random);
+    packedEncoder.writeTensors(builder, ThreadLocalRandom.current());
     builder.addSignature(assignment.signature, encoding);
     addLoss(builder, "served_loss", servedLoss, assignment.getTask());
     addLoss(builder, "local_loss", localLoss, assignment.getTask());
-    return builder.encodeBody();
+    return new Body(builder.encodeBody(), exampleCount);
   }
 
-  /** Throws what encodeBody would for an invalid tensor. */
-  void validateDeltas(Assignment assignment) {
-    for (TensorSchema schema : assignment.getTask().listTrainableTensors()) {
-      computeDelta(assignment, schema);
-    }
-  }
-
-  private float[] computeDelta(Assignment assignment, TensorSchema schema) {
+  private float[] computeDelta(Assignment assignment, Model startModel, TensorSchema schema) {
     Task task = assignment.getTask();
-    float[] before = task.selectValues("start", start, schema);
     float[] after = task.selectValues("trained", trained, schema);
+    // The cluster adds a statistic's delta to the served value, to recover the device's own value.
+    Model before = schema.isStatistic() ? assignment.trainingModel : startModel;
+    Values values = before.getValues(schema.name());
     Arguments.checkArgument(
-        before != after,
-        "start and trained share the array of tensor %s: copy it before training", schema.name());
-    if (schema.isStatistic()) {
-      // The cluster adds this delta to the served value, to recover the device's own value.
-      before = assignment.trainingParameters.get(schema.name());
-    }
-    float[] delta = new float[after.length];
+        values != null && values.length() == after.length,
+        "start tensor %s is missing, or does not have %d elements", schema.name(), after.length);
+    float[] delta = values.copyElements();
     for (int index = 0; index < delta.length; index++) {
-      delta[index] = after[index] - before[index];
+      delta[index] = after[index] - delta[index];
     }
     task.validateMagnitude("the delta of tensor " + schema.name(), delta, schema.isStatistic());
     return delta;

@@ -27,7 +27,7 @@ public final class OutboxTest {
     Files.createDirectory(path.resolve("outbox.acfl.tmp"));
     try (var directory = new StateDirectory(path)) {
       var outbox = new Outbox(directory, null, "client", "/v1/clients/client", "/v1");
-      var checkIn = new Assignment.Headers(1, 1, "ticket", 0, 1, 0, "", "", "", false);
+      var checkIn = Assignment.Headers.createWithoutReply(null, 0);
       assertThrows(UncheckedIOException.class, () -> outbox.uploadBody(checkIn, 1, new byte[1]));
     }
     assertFalse(Files.exists(path.resolve("reserve.acfl")));
@@ -53,7 +53,7 @@ public final class OutboxTest {
     try (var directory = new StateDirectory(path)) {
       var sender = new Sender(new Options("http://localhost:" + server.getAddress().getPort()));
       var outbox = new Outbox(directory, sender, "client", "/v1/clients/client", "/v1");
-      var checkIn = new Assignment.Headers(1, 1, "ticket", 0, 1, 0, "", "", "", false);
+      var checkIn = Assignment.Headers.createWithoutReply(null, 0);
       assertThrows(UncheckedIOException.class, () -> outbox.uploadBody(checkIn, 1, new byte[1]));
       assertTrue(outbox.hasUpdate());
     } finally {
@@ -82,7 +82,7 @@ public final class OutboxTest {
     try (var directory = new StateDirectory(path)) {
       var sender = new Sender(new Options("http://localhost:" + server.getAddress().getPort()));
       var outbox = new Outbox(directory, sender, "client", "/v1/clients/client", "/v1");
-      var checkIn = new Assignment.Headers(1, 1, "ticket", 0, 1, 0, "", "", "", false);
+      var checkIn = Assignment.Headers.createWithoutReply(null, 0);
       assertThrows(RefusedException.class, () -> outbox.uploadBody(checkIn, 1, new byte[1]));
       assertFalse(outbox.hasUpdate());
     } finally {

@@ -38,11 +38,11 @@ public final class PackedEncoderTest {
       for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
         var encoder = new PackedEncoder();
         var builder = new TensorFileBuilder();
-        encoder.addDelta(schema, delta);
+        encoder.addDelta(schema, delta.clone());
         encoder.writeTensors(builder, random);
         TensorFile file = TensorFile.parseBody(ByteBuffer.wrap(builder.encodeBody()));
         byteCount += file.data().limit();
-        float[] decoded = PackedDecoder.decodeOffset(file, "w", delta.length, null);
+        float[] decoded = PackedDecoder.getOffset(file, "w", delta.length, null).copyElements();
         for (int index = 0; index < delta.length; index++) {
           double error = decoded[index] - delta[index];
           errorSums[index] += error;

@@ -188,10 +188,11 @@ public final class SenderTest {
   public void tokenRequiresTlsOrLoopbackAddress() {
     Options options = createOptions(1).setTokenSource(() -> "token");
     for (String host : List.of("127.0.0.1.invalid", "localhost.invalid", "localhost@a.invalid")) {
-      assertThrows(IllegalArgumentException.class, () -> new Endpoint("http://" + host, options));
+      assertThrows(
+          IllegalArgumentException.class, () -> new Endpoint("http://" + host, "", options));
     }
     for (String url : List.of("http://[::1]:1", "http://LOCALHOST", "https://a.invalid/acfl")) {
-      assertEquals(url, new Endpoint(" " + url + "/\r\n", options).toString());
+      assertEquals(url, new Endpoint(" " + url + "/\r\n", "", options).toString());
     }
   }
 }

@@ -3,6 +3,7 @@ package acfl;
 import static org.junit.Assert.assertArrayEquals;
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
+import static org.junit.Assert.assertTrue;
 
 import acfl.RoundResult.ModelSource;
 import java.io.IOException;
@@ -18,7 +19,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.junit.Rule;
 import org.junit.Test;
+import org.junit.rules.TemporaryFolder;
 
 /** The test vectors in api/testdata, which every client shares. */
 public final class VectorTest {
@@ -29,6 +32,8 @@ public final class VectorTest {
   private static TensorFile parseVector(String stem) throws IOException {
     return TensorFile.parseBody(readVector(stem + ".safetensors"));
   }
+
+  @Rule public final TemporaryFolder temporaryDirectory = new TemporaryFolder();
 
   private final Task task = Task.parseBody(readVector("task.json"));
   private final ByteBuffer referenceBody = readVector("reference-compact.safetensors");
@@ -97,12 +102,13 @@ public final class VectorTest {
     float[] expected = parseVector("signature").decodeFloats("__signature__", task.signatureSize());
     assertArrayEquals(expected, reference.computeSignature(gradient), 1e-5f);
     ByteBuffer compressed = readVector("reference-compressed.safetensors");
-    byte[] body = CompressedReference.expandBody(task, compressed);
-    var expanded = new Reference(task, ByteBuffer.wrap(body), Map.of());
-    assertArrayEquals(reference.computeSignature(gradient), expanded.computeSignature(gradient), 0);
-    for (TensorSchema schema : task.listTrainableTensors()) {
-      assertArrayEquals(reference.decodeValues(schema), expanded.decodeValues(schema), 0);
+    Reference expanded;
+    try (var writer = new StoredFile.Writer(temporaryDirectory.newFile().toPath(), "")) {
+      CompressedReference.expandBody(task, compressed, writer);
+      expanded = new Reference(task, writer.mapBody(), Map.of());
     }
+    assertArrayEquals(reference.computeSignature(gradient), expanded.computeSignature(gradient), 0);
+    assertTrue(reference.model.hasEqualValues(expanded.model));
   }
 
   @Test
@@ -110,7 +116,7 @@ public final class VectorTest {
     for (var tolerance : Map.of("f16", 0x1p-11f, "bf16", 0x1p-8f, "i8", 1f / 254).entrySet()) {
       TensorFile model = parseVector("model-" + tolerance.getKey());
       for (TensorSchema schema : task.listTrainableTensors()) {
-        float[] expected = reference.decodeValues(schema);
+        float[] expected = reference.copyParameters().get(schema.name());
         float magnitude = TensorFileBuilder.findMaxMagnitude(expected, 0, expected.length);
         float[] actual = model.decodeFloats(schema.name(), expected.length);
         assertArrayEquals(expected, actual, tolerance.getValue() * magnitude);
@@ -131,10 +137,10 @@ public final class VectorTest {
   @Test
   public void packedDifferenceMatchesVector() throws IOException {
     int length = 86 * 96;
-    float[] base = PackedDecoder.decodeOffset(parseVector("packed-base"), "w", length, null);
+    Values base = PackedDecoder.getOffset(parseVector("packed-base"), "w", length, null);
     assertArrayEquals(
         parseVector("packed-offset").decodeFloats("w", length),
-        PackedDecoder.decodeOffset(parseVector("packed-difference"), "w", length, base),
+        PackedDecoder.getOffset(parseVector("packed-difference"), "w", length, base).copyElements(),
         0);
   }
 
