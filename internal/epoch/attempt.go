@@ -102,11 +102,13 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 		samples, err = d.fetchSamples(ctx, sealed, workers, timeout)
 		return err
 	})
+	stepTime := time.Now()
 	advanced, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+transferDuration, attempts.count == 1)
 	if err := errors.Join(err, fetching.Wait()); err != nil {
 		attempts.stepFailures.recordFailure()
 		return err
 	}
+	d.lastStepDuration = time.Since(stepTime)
 	edits := newEditor(sealed, advanced, view.Control, d.reviewer.forceSplit, &attempts.edits)
 	if err := d.proposePublish(ctx, edits, view); err != nil {
 		// No space or time is reserved for the edits, so they must not hold back the updates. A later review repeats the intents.

@@ -38,6 +38,8 @@ type driver struct {
 	countedTime time.Time
 	// lastDuration is how long the last successful attempt took.
 	lastDuration time.Duration
+	// lastStepDuration is the part of it in which the owners stepped their seeds.
+	lastStepDuration time.Duration
 }
 
 // Run drives the epochs whenever this node leads, until ctx ends.
@@ -62,7 +64,7 @@ func (r *Runner) Run(ctx context.Context) {
 func (r *Runner) CheckProgress() (delay time.Duration, isStalled bool) {
 	view, delay, timeout := r.Ledger.GetView(), r.Capacity.GetTimeSinceProgress(), capacity.StallTimeout
 	if view.Control.Sealed == nil {
-		timeout += r.Interval
+		timeout += max(r.Interval, maxStretchedInterval)
 	}
 	return delay, view.HasTask() && delay > timeout
 }

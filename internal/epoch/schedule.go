@@ -15,7 +15,7 @@ import (
 // payloads for a given rate of steps. See journal/held-updates.md.
 const (
 	// uploadBytesPerStepByte bytes of uploads earn the step of one byte of a model.
-	uploadBytesPerStepByte = 8
+	uploadBytesPerStepByte = 16
 	// A lightly loaded task earns minStepBytesPerSecond instead, and saves up to maxSavedBytes, rounded up to whole models.
 	minStepBytesPerSecond = 4 << 20
 	maxSavedBytes         = 32 << 20
@@ -52,6 +52,8 @@ type sealLimits struct {
 type scheduler struct {
 	// creditBytes is what the earlier seals have left.
 	creditBytes float64
+	// isNearLimit is set if the last seal has held a group, and has taken at least half of the groups that it could.
+	isNearLimit bool
 }
 
 func newScheduler() scheduler { return scheduler{creditBytes: math.Inf(1)} }
@@ -94,5 +96,6 @@ func (s *scheduler) selectDueGroups(backlogs map[uint64]*backlog, limits sealLim
 			heldCount, heldBytes = heldCount-b.updateCount, heldBytes-b.bodyBytes
 		}
 	}
+	s.isNearLimit = len(isDue) < len(backlogs) && 2*len(isDue) >= limits.maxStepCount
 	return isDue
 }

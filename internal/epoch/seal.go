@@ -10,6 +10,10 @@ import (
 )
 
 const (
+	// An epoch has costs that do not depend on its updates, and steps every group of a small model that has one. So the interval
+	// stretches, up to maxStretchedInterval, until the steps take 1/intervalPerDuration of the time.
+	intervalPerDuration  = 5
+	maxStretchedInterval = 8 * time.Second
 	// These estimate the time in which a node replicates an upload. The second is half of a request's timeout.
 	minUploadBytesPerSecond = 4 << 20
 	maxUploadDuration       = 2500 * time.Millisecond
@@ -18,7 +22,7 @@ const (
 // sealEpoch seals the open epoch when the interval has passed or a request is due. No other function proposes Seal.
 // Empty epochs are sealed too: they advance the task time and let the last payloads be collected.
 func (d *driver) sealEpoch(ctx context.Context) error {
-	intervalEnd := d.countedTime.Add(d.Interval)
+	intervalEnd := d.countedTime.Add(d.computeInterval())
 	view := d.waitUntilSealIsDue(ctx, intervalEnd)
 	// An earlier leader's seal can have been committed meanwhile.
 	if view.Control.Sealed != nil || ctx.Err() != nil {
@@ -40,6 +44,14 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// computeInterval does not stretch the interval if the groups that became due meanwhile could exceed the limit of one epoch.
+func (d *driver) computeInterval() time.Duration {
+	if d.scheduler.isNearLimit {
+		return d.Interval
+	}
+	return max(d.Interval, min(intervalPerDuration*d.lastStepDuration, maxStretchedInterval))
 }
 
 func (d *driver) waitUntilSealIsDue(ctx context.Context, intervalEnd time.Time) *ledger.View {
