@@ -110,8 +110,10 @@ func (e *editor) computeEdit(edit func(*engine.Editor) ([]engine.Event, error)) 
 		return nil, nil, err
 	}
 	edited := draft.GetState()
-	if err := e.diskPlan.CheckGroupCount(len(edited.Groups)); err != nil && len(edited.Groups) > len(e.state.Groups) {
-		return nil, nil, engine.RejectionError{Reason: err}
+	if len(edited.Groups) > len(e.state.Groups) {
+		if err := e.diskPlan.CheckGroupCount(len(edited.Groups)); err != nil {
+			return nil, nil, engine.RejectionError{Reason: err}
+		}
 	}
 	for _, seed := range edited.Pool.ListSeeds() {
 		if group := edited.Groups[seed.ID]; group != e.state.Groups[seed.ID] || seed != e.state.Pool.GetSeed(seed.ID) {
