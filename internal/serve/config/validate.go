@@ -13,7 +13,7 @@ import (
 
 const (
 	maxElectionTimeout = 10 * time.Second
-	minMemoryBytes     = 256 << 20
+	minMemoryBytes     = 768 << 20
 )
 
 // validator collects failures, so that one run names every invalid setting.
