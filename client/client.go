@@ -57,6 +57,8 @@ type Client struct {
 	mutex    sync.Mutex
 	state    State
 	lastETag string
+	// savedModel is the deployed model in the store, or nil if that is unknown.
+	savedModel *DeployedModel
 	// answer is the result of the last Ask.
 	answer Answer
 	// base is the base of the last packed model that had one.

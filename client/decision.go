@@ -114,6 +114,10 @@ func (c *Client) decideModel(
 	c.state.RefreshedAt = c.options.Now().Unix()
 	next := c.state
 	next.Deployed = &DeployedModel{TaskID: next.TaskID, Parameters: best.parameters, Entry: best.entry, Excess: nextExcess}
+	if old := c.state.Deployed; old != nil && old.Entry == best.entry && old.Excess == nextExcess &&
+		maps.EqualFunc(old.Parameters, best.parameters, slices.Equal) {
+		next.Deployed = old
+	}
 	if err := c.saveState(next); err != nil {
 		reason = fmt.Sprintf("the %s model could not be stored: %v", best.source, err)
 		best = candidates[c.selectStoredModel(losses)]

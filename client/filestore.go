@@ -85,7 +85,7 @@ func (s FileStore) loadStateFile() (State, error) {
 // SaveState implements Store.
 func (s FileStore) SaveState(state State) error {
 	err := s.updateReserve(state)
-	if err == nil {
+	if err == nil && !state.isDeployedSaved {
 		err = s.saveModelFile(state.Deployed)
 	}
 	// This write also synchronizes the directory of the model file.

@@ -27,6 +27,9 @@ type State struct {
 	Pending *PendingUpload `json:"pending,omitempty"`
 	// Deployed is the model that the last round returned. Nil stands for the task's initial model.
 	Deployed *DeployedModel `json:"deployed,omitempty"`
+
+	// isDeployedSaved is set in the argument of SaveState if the store is known to hold Deployed.
+	isDeployedSaved bool
 }
 
 // PendingUpload holds the exact bytes of an upload, so that a resend is recognized as a duplicate.
@@ -84,7 +87,7 @@ func (c *Client) openStore() (err error) {
 		if err := c.cluster.validateParameters(model.Parameters); err != nil {
 			return fmt.Errorf("load client state: deployed model: %s", err.Error())
 		}
-		c.state.Deployed, c.state.RefreshedAt = model, stored.RefreshedAt
+		c.state.Deployed, c.savedModel, c.state.RefreshedAt = model, model, stored.RefreshedAt
 	}
 	return nil
 }
@@ -92,9 +95,12 @@ func (c *Client) openStore() (err error) {
 // saveState is for a change that must be durable before it takes effect. After an error c.state is unchanged.
 func (c *Client) saveState(next State) error {
 	if c.options.Store != nil {
-		if err := c.options.Store.SaveState(next); err != nil {
+		stored := next
+		stored.isDeployedSaved, c.savedModel = next.Deployed != nil && next.Deployed == c.savedModel, nil
+		if err := c.options.Store.SaveState(stored); err != nil {
 			return stepError{fmt.Errorf("save client state: %w", err), api.FailureStorage}
 		}
+		c.savedModel = next.Deployed
 	}
 	c.state = next
 	return nil
