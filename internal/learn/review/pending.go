@@ -160,11 +160,7 @@ func (r *round) testPendingSplit(parent *grouping.Seed, p *pendingSplit) (isDeci
 	} else if p.repeatCount >= maxRepeatCount || isFinal && r.isComplete(sample) {
 		required.errorCount = confidenceErrors
 	}
-	isBroad := isBroadShare(len(p.members), len(others))
-	found := r.measurePair(p.members, getLatest(others, quickTestClients), isBroad, getSplitRequirement(r.config))
-	if len(others) > quickTestClients && !(found.meetsRequirement() && found.isConclusive(r.config) && found.Separation >= conclusiveSeparation) {
-		found = r.measurePair(p.members, others, isBroad, getSplitRequirement(r.config))
-	}
+	found := r.measurePair(p.members, others, isBroadShare(len(p.members), len(others)), getSplitRequirement(r.config))
 	p.insideCount *= float64(found.ClientCount) / float64(len(p.members))
 	if found.supportsSplit(r.config.MinGroupClients) && found.exceedsCost(required) {
 		r.proposeSplit(parent, found, p.estimateShare())
