@@ -65,7 +65,7 @@ for round_number in range(1, ROUND_COUNT + 1):
 for dialect, rounds in results.items():
     groups = dict(Counter(result.group for result in rounds))
     served_loss, local_loss = (
-        sum(result.losses[source] for result in rounds) / len(rounds)
+        torch.tensor([result.losses[source] for result in rounds]).nanmean()
         for source in ("served", "local")
     )
     print(f"{dialect}: devices by group {groups}, loss {served_loss:.2f}, alone {local_loss:.2f}")

@@ -4,7 +4,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/acfl/acfl/internal/testutil/javatest"
@@ -143,9 +142,6 @@ func TestClients(t *testing.T) {
 					t.Run(scenarioName+"/"+language, func(t *testing.T) {
 						if command == nil {
 							t.Skipf("%s is not installed", language)
-						}
-						if language == "python" && slices.Contains([]string{"pacing", "sampling", "resumable"}, suiteName) {
-							t.Skipf("the %s client does not implement this part of the protocol yet", language)
 						}
 						if !suite.isSequential {
 							t.Parallel()

@@ -1,6 +1,9 @@
 """Runs the Python client for the conformance suite. ../doc.go describes the protocol."""
 
 import sys
+import time
+from collections import Counter
+from collections.abc import Collection
 from functools import cached_property
 from itertools import count
 from pathlib import Path
@@ -9,6 +12,8 @@ from typing import Any, cast
 import numpy as np
 
 import acfl
+
+ATTRIBUTES = {"app_version": "5.2.1", "device_class": "a+b%é"}
 
 
 class ConstantLearner(acfl.Learner):
@@ -37,29 +42,64 @@ class DistanceLearner(ConstantLearner):
         return 1 + abs(float(parameters["w"].flat[0]) - self.target)
 
 
+class PacedLearner(DistanceLearner):
+    def __init__(self, failure: str, metric: str, total: str) -> None:
+        super().__init__("0", "1", "0")
+        self.failure, self.metrics = failure, {metric: (float(total), 4)}
+        self.call_counts: Counter[str] = Counter()
+
+    def record_call(self, name: str) -> None:
+        self.call_counts[name] += 1
+        if name == self.failure:
+            raise ValueError("injected")
+
+    def compute_signature(self, reference: acfl.Reference, config: Any) -> Any:
+        self.record_call("signature")
+        return None if self.failure == "no_data" else super().compute_signature(reference, config)
+
+    def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
+        self.record_call("training")
+        return super().train(parameters, config)
+
+    def evaluate(self, parameters: acfl.Parameters, config: Any) -> float:
+        self.record_call("evaluation")
+        return super().evaluate(parameters, config)
+
+    def compute_metrics(
+        self, parameters: acfl.Parameters, config: Any, names: Collection[str]
+    ) -> acfl.Metrics:
+        self.record_call("metrics")
+        return self.metrics
+
+
 class Driver:
     assignment: acfl.Assignment
+    clock_offset = 0
 
     @cached_property
-    def client(self) -> acfl.Client:
-        endpoints, client_id, state_directory, ca_file, token_file = sys.argv[1:6]
-        encoding = cast(Any, sys.argv[6])
-        cluster = acfl.Cluster(
-            endpoints,
+    def cluster(self) -> acfl.Cluster:
+        return acfl.Cluster(
+            sys.argv[1],
             task=sys.argv[10],
-            ca_file=ca_file,
-            token=Path(token_file).read_text,
+            ca_file=sys.argv[4],
+            token=Path(sys.argv[5]).read_text,
             request_timeout=int(sys.argv[7]) / 1000,
             retry_timeout=int(sys.argv[8]) / 1000,
         )
+
+    @cached_property
+    def client(self) -> acfl.Client:
+        encoding = cast(Any, sys.argv[6])
         return acfl.Client(
-            cluster,
-            client_id,
-            Path(state_directory, "state"),
+            self.cluster,
+            sys.argv[2],
+            Path(sys.argv[3], "state"),
             upload_encoding=encoding,
             download_encoding=encoding,
             locale="de-CH",
             use_model_urls=sys.argv[9] == "true",
+            attributes=ATTRIBUTES,
+            clock=lambda: time.time() + self.clock_offset,
         )
 
     def run_command(self, name: str, *arguments: str) -> str:
@@ -67,6 +107,20 @@ class Driver:
             is_open, path = "client" in vars(self), Path(sys.argv[3], "state")
             stored = self.client.load_deployment() if is_open else acfl.load_deployment(path)
             return f"deployed {stored.parameters['w'].flat[0] if stored else 'none'}"
+        if name == "clock":
+            self.clock_offset = int(arguments[0])
+            return "ok"
+        if name == "tasks":
+            tasks = self.cluster.list_client_tasks(sys.argv[2], ATTRIBUTES)
+            return " ".join(["tasks", *(task["name"] for task in tasks)])
+        if name == "paced":
+            result = acfl.run_round(self.client, learner := PacedLearner(*arguments))
+            counts = (str(learner.call_counts[key]) for key in ("signature", "training", "metrics"))
+            return (
+                f"paced {result.receipt.sequence if result.receipt else 0} "
+                f"{result.next_upload_seconds} {result.deferral or 'none'} {result.best_source} "
+                f"{' '.join(counts)}; {result.metrics_error or ''}"
+            )
         if name == "decide":
             result = acfl.run_round(self.client, DistanceLearner(*arguments))
             return f"deployed {result.best_source} {result.parameters['w'].flat[0]}"

@@ -15,7 +15,7 @@ import pytest
 import acfl
 
 STARTUP_TIMEOUT_SECONDS = 120
-FORWARDED_HEADERS = ("Acfl-", "Prefer", "Range", "If-Range")
+FORWARDED_HEADERS = ("Acfl-", "Prefer", "Range", "If-Range", "Upload-Offset")
 
 # The models are too small to gain from threads, which would only compete with the nodes.
 os.environ["OMP_NUM_THREADS"] = "1"
@@ -139,6 +139,14 @@ class Proxy(ThreadingHTTPServer):
     def forward_request(self, request):
         with httpx.Client(timeout=60) as http:
             return http.send(request)
+
+    def list_uploads(self):
+        return [request.content for request in self.requests if request.method == "PUT"]
+
+    def list_check_ins(self):
+        """Return the check-ins, without the asks."""
+        requests = (request for request in self.requests if request.url.path.endswith("/checkins"))
+        return [request for request in requests if "Acfl-Ask" not in request.headers]
 
     def drop_reply(self, request):
         self.forward_request(request).raise_for_status()

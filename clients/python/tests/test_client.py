@@ -81,8 +81,8 @@ def test_client_killed_before_acknowledgment_contributes_once(
             proxy.drop_reply(request)
         process.kill()
 
-    # The task, the reference and the check-in precede the upload.
-    proxy.faults = [proxy.forward_request] * 3 + [kill_client]
+    # The task, the ask, the reference and the check-in precede the upload.
+    proxy.faults = [proxy.forward_request] * 4 + [kill_client]
     process = subprocess.Popen(command)
     assert process.wait() == -signal.SIGKILL
     assert count_applied_updates(cluster) == is_accepted_before_kill
@@ -90,8 +90,8 @@ def test_client_killed_before_acknowledgment_contributes_once(
     output = subprocess.check_output(command, text=True)
     assert output == f"sequence=1 duplicate={is_accepted_before_kill}\n"
     assert count_applied_updates(cluster) == 1
-    first_upload, second_upload = (request for request in proxy.requests if request.method == "PUT")
-    assert first_upload.content == second_upload.content
+    first_upload, second_upload = proxy.list_uploads()
+    assert first_upload == second_upload
 
 
 def test_reinstalled_client_continues_its_sequence(cluster, state_file):
@@ -133,8 +133,10 @@ def test_indefinite_replies_cause_unchanged_resends(cluster, client, proxy):
         create_problem_fault(400, "truncated_body"),
     ]
     assert client.upload(assignment, TRAINED, 1).duplicate
-    assert len(proxy.requests) == 6
-    assert len({(request.url, request.content) for request in proxy.requests}) == 1
+    # The PUT follows at once on the refused POST, and on the last one, whose offset is too high.
+    methods = [request.method for request in proxy.requests]
+    assert methods == ["PUT", "POST", "POST", "PUT", "POST", "POST", "PUT"]
+    assert len({request.url for request in proxy.requests}) == len(set(proxy.list_uploads())) == 1
     assert count_applied_updates(cluster) == 1
 
 

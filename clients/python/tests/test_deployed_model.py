@@ -62,6 +62,5 @@ def test_only_device_with_held_out_data_offers_to_evaluate(cluster, proxy, held_
     cluster.create_task(TASK_FILE)
     client = acfl.Client(acfl.Cluster(proxy.url), "device", None)
     acfl.run_round(client, MeanLearner(held_out_target=held_out_target))
-    assert any("Acfl-Evaluate" in request.headers for request in proxy.requests) == (
-        held_out_target == 1
-    )
+    (check_in,) = proxy.list_check_ins()
+    assert ("Acfl-Evaluate" in check_in.headers) == (held_out_target == 1)

@@ -29,7 +29,7 @@ class OfferingProxy:
 
     def replace_offer(self, request):
         reply = self.forward_request(request)
-        if not request.url.path.endswith("/checkins"):
+        if not request.url.path.endswith("/checkins") or "Acfl-Ask" in request.headers:
             return reply
         self.requests.append(request)
         entry = str(next(self.entries))

@@ -35,7 +35,7 @@ def client(cluster, proxy):
 
 
 def get_uploaded_delta(proxy):
-    return safetensors.numpy.load(proxy.requests[-1].content)["mean"]
+    return safetensors.numpy.load(proxy.list_uploads()[-1])["mean"]
 
 
 def run_round_after_restart(url, state_file, learner):
@@ -75,7 +75,7 @@ def test_loss_out_of_range_is_left_out_of_update(client, proxy, loss):
     learner = MeanLearner()
     learner.evaluate = lambda parameters, config: loss
     assert acfl.run_round(client, learner).receipt.sequence == 1
-    assert b"_loss" not in proxy.requests[-1].content
+    assert b"_loss" not in proxy.list_uploads()[-1]
 
 
 def test_reference_is_downloaded_once(cluster, proxy, tmp_path):
@@ -83,7 +83,7 @@ def test_reference_is_downloaded_once(cluster, proxy, tmp_path):
     for _ in range(3):
         run_round_after_restart(proxy.url, tmp_path / "state.db", MeanLearner())
     assert [request.url.path for request in proxy.requests].count("/v1/task/reference") == 1
-    assert len({request.content for request in proxy.requests if request.method == "POST"}) == 1
+    assert len({request.content for request in proxy.list_check_ins()}) == 1
 
 
 def test_signature_is_reused_while_fingerprint_is_unchanged(cluster, proxy, tmp_path):
@@ -92,7 +92,7 @@ def test_signature_is_reused_while_fingerprint_is_unchanged(cluster, proxy, tmp_
     for learner in [*learners, MeanLearner()]:
         run_round_after_restart(proxy.url, tmp_path / "state.db", learner)
     assert [learner.signature_count for learner in learners] == [1, 0, 1]
-    check_ins = [request.content for request in proxy.requests if request.method == "POST"]
+    check_ins = [request.content for request in proxy.list_check_ins()]
     assert check_ins[0] == check_ins[1] == check_ins[3] != check_ins[2]
 
 

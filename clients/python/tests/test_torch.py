@@ -200,7 +200,7 @@ def test_task_from_state_dict_with_statistics_and_float8_trains(cluster, proxy):
         download_encoding="f32",
     )
     acfl.run_round(client, TorchLearner(module, compute_losses, [torch.arange(20)]))
-    update = safetensors.numpy.load(proxy.requests[-1].content)
+    update = safetensors.numpy.load(proxy.list_uploads()[-1])
     np.testing.assert_allclose(update["1.running_mean"], expected_mean, atol=1e-6)
     assert module.table.float().tolist() == [0.5, -3]
 

@@ -10,6 +10,8 @@ from acfl._encoding import Encoding, Parameters
 from acfl._errors import AcflError, RefusedError, UnavailableError
 from acfl._fine_tuning import PersonalModel, fine_tune
 from acfl._learner import Learner
+from acfl._pacing import Answer
+from acfl._report import Metrics
 from acfl._round import RoundResult, run_round
 from acfl._selection import select_model
 from acfl._signature import Reference, Signature, compute_signature_scales
@@ -17,12 +19,14 @@ from acfl._task import Task, TensorSchema, encode_task
 
 __all__ = [
     "AcflError",
+    "Answer",
     "Assignment",
     "Client",
     "Cluster",
     "Deployment",
     "Encoding",
     "Learner",
+    "Metrics",
     "Model",
     "Parameters",
     "PersonalModel",

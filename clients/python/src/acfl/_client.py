@@ -1,9 +1,11 @@
 """The client protocol: check-ins, the outbox and the version floor."""
 
+import hashlib
 import logging
 import math
 import os
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, fields, replace
 from functools import cached_property, partial
@@ -21,8 +23,10 @@ from acfl._encoding import Encoding, Parameters, encode_signature
 from acfl._errors import AcflError, RefusedError, UnavailableError
 from acfl._evaluation import EvaluateFunction, EvaluationRequest, compute_loss
 from acfl._models import ModelReader, parse_model_paths
+from acfl._pacing import Answer, Schedule, build_attribute_header, format_client_path, parse_token
 from acfl._parameters import copy_parameters
 from acfl._refusals import OUTBOX_PRESERVING_CODES
+from acfl._resumable import UploadProgress
 from acfl._safetensors import decode_tensors, encode_tensors
 from acfl._signature import Reference, Signature
 from acfl._state import State
@@ -33,7 +37,14 @@ _ModelType = TypeVar("_ModelType", bound="Model")
 _logger = logging.getLogger("acfl")
 
 _OUTBOX_KEYS = ("outbox.sequence", "outbox.ticket", "outbox.example_count", "outbox.body")
-_TASK_KEYS = (*_OUTBOX_KEYS, "min_version", "received", "local_tensors")
+_TASK_KEYS = (
+    *_OUTBOX_KEYS,
+    "min_version",
+    "received",
+    "local_tensors",
+    "ask_after",
+    "refreshed_at",
+)
 _MAX_RENUMBERING_COUNT = 3
 # The number of check-ins of one call that accept a training URL.
 _MAX_OFFER_COUNT = 2
@@ -61,9 +72,10 @@ class Assignment(Model):
 
     Attributes:
         entry: The cluster's name of the served model, or "" if it gave none.
-        ticket: None if the check-in had no signature.
-        next_upload_seconds: Positive if a private task would refuse an upload now. It is the time
-            until the client's next round.
+        ticket: None if the check-in had no signature, or the client is not eligible.
+        deferral: The reason for which the client should not train now, or None.
+        next_upload_seconds: With a deferral, the time until the client's next round.
+        skips_local: The round is not sampled for the local baseline, so it needs no local_loss.
         served_loss: The served model's held-out loss, or None if the check-in did not measure it.
     """
 
@@ -71,7 +83,9 @@ class Assignment(Model):
     ticket: str | None = field(repr=False)
     signature: Signature | None = field(repr=False)
     last_sequence: int
+    deferral: str | None
     next_upload_seconds: int
+    skips_local: bool
     task: Task = field(repr=False)
     _base_parameters: Parameters = field(repr=False)
     _training_path: str | None = field(repr=False)
@@ -80,6 +94,7 @@ class Assignment(Model):
     _head_entry: str = field(repr=False)
     _is_incumbent_withdrawn: bool = field(repr=False)
     _is_deciding: bool = field(repr=False)
+    _metrics_ticket: str = field(repr=False)
     served_loss: float | None = None
     _evaluate: EvaluateFunction | None = field(default=None, repr=False)
 
@@ -116,9 +131,11 @@ class Client:
         download_encoding: The encoding of the trainable tensors of models, with the same default.
         locale: An optional language tag, such as "de-CH". It selects the model of a device
             without data.
+        attributes: Strings such as an app version, which the setting eligibility compares.
         use_model_urls: Download each model from its immutable URL instead of in the check-in's
             reply. It is off because it adds a request. Set it if an HTTP cache is in front of the
             nodes. See journal/packed-encoding.md.
+        clock: Returns the Unix time in seconds.
     """
 
     def __init__(
@@ -130,21 +147,25 @@ class Client:
         upload_encoding: Encoding | None = None,
         download_encoding: Encoding | None = None,
         locale: str | None = None,
+        attributes: Mapping[str, str] | None = None,
         use_model_urls: bool = False,
+        clock: Callable[[], float] = time.time,
     ) -> None:
         for encoding in (upload_encoding, download_encoding):
             if encoding is not None and encoding not in get_args(Encoding):
                 raise ValueError(f"encoding {encoding!r} is not one of {get_args(Encoding)}")
-        if client_id in ("", ".", ".."):
-            raise ValueError(f"client_id {client_id!r} is not a valid URL path segment")
         self.cluster = cluster
-        self._path = "/v1/clients/" + quote(client_id, safe="")
+        self._path = format_client_path(client_id)
+        self._headers = build_attribute_header(attributes)
+        if locale:
+            self._headers["Acfl-Locale"] = quote(locale)
         task = cluster.get_task()
         self._upload_encoding = upload_encoding or task.select_default_encoding()
-        self._locale = locale
+        self._invitation = ""
         self._use_model_urls = use_model_urls
         self._last_model: Model | None = None
         self._state = State(state_file)
+        self._schedule = Schedule(self._state, clock)
         self._cache = Cache(self._state, task.task_id)
         self._download_cache = None if state_file is None else self._cache
         self._model_reader = ModelReader(
@@ -170,6 +191,36 @@ class Client:
         """Return the reference model and the sketch, which are downloaded once for each task."""
         return self.cluster.shared_bodies.get_reference(self._download_cache).create_copy()
 
+    def ask_to_train(self, has_held_out_data: Callable[[], bool] = lambda: False) -> Answer:
+        """Ask whether to train now, before computing a signature. Call resume_upload first.
+
+        The following check-ins use the invitation. While the cluster has asked for no requests,
+        this call returns a deferral without sending one.
+
+        Args:
+            has_held_out_data: Called if a trial requests the report of a deferred client.
+        """
+        self._invitation = ""
+        if suspension := self._schedule.get_suspension():
+            return suspension
+        offers = dict.fromkeys(("Acfl-Ask", "Acfl-Decide", "Acfl-Evaluate"), "1")
+        try:
+            answer, reply = self.cluster.connection.send_request(
+                "POST",
+                self._path + "/checkins",
+                _parse_answer,
+                {**self._get_check_in_headers(is_deciding=True), **offers},
+                is_streamed=True,
+            )
+        except RefusedError as refusal:
+            if deferral := self._record_refusal(refusal):
+                return deferral
+            raise
+        self._invitation = answer._invitation
+        if answer.deferral and self._schedule.accept_deferral(reply, has_held_out_data):
+            return replace(answer, is_refresh_required=True)
+        return answer
+
     def check_in(
         self,
         signature: Signature | None,
@@ -187,23 +238,18 @@ class Client:
             is_deciding: The caller deploys the result of select_model, and trains from
                 training_parameters.
         """
-        task = self.cluster.get_task()
-        headers = {"Acfl-Task": task.task_id, **self._model_reader.get_request_headers()}
-        if self._locale:
-            headers["Acfl-Locale"] = quote(self._locale)
+        headers = self._get_check_in_headers(is_deciding)
         if self._use_model_urls:
             headers["Prefer"] = "return=minimal"
-        if received := self._state.get_value("received"):
-            headers["Acfl-Received"] = received
-        if is_deciding and (incumbent_entry := self._cache.get_fingerprint("deployment")):
-            headers["Acfl-Incumbent"] = incumbent_entry
+        if signature is not None and self._invitation:
+            headers["Acfl-Invitation"] = self._invitation
         body = b""
         if signature is not None:
             signature = np.array(signature, dtype=np.float32)
             body = encode_tensors(encode_signature(signature, self._upload_encoding))
 
         def parse_assignment(reply: httpx.Response) -> Assignment:
-            model = self._parse_model(reply)
+            model, answer = self._parse_model(reply), Answer.from_reply(reply)
             base, training_path = model.parameters, None
             if paths := parse_model_paths(reply, "Acfl-Training-Url", 1):
                 try:
@@ -215,25 +261,28 @@ class Client:
                     raise _TrainingModelExpiredError from refusal
             return Assignment(
                 **vars(model),
-                entry=_parse_token(reply, "Acfl-Entry", _MAX_ENTRY_BYTES),
+                entry=parse_token(reply, "Acfl-Entry", _MAX_ENTRY_BYTES),
                 ticket=reply.headers.get("Acfl-Ticket") or None,
                 signature=signature,
                 last_sequence=int(reply.headers["Acfl-Last-Sequence"]),
-                next_upload_seconds=int(reply.headers.get("Acfl-Next-Upload", 0)),
+                deferral=answer.deferral,
+                next_upload_seconds=answer.next_upload_seconds,
+                skips_local=reply.headers.get("Acfl-Skip-Local") == "1",
                 task=self.cluster.get_task(int(reply.headers["Acfl-Settings-Version"])),
                 _base_parameters=base,
                 _training_path=training_path,
                 _evaluation_request=EvaluationRequest.from_reply(reply),
                 _head_path=next(iter(parse_model_paths(reply, "Acfl-Head-Url", 1)), None),
-                _head_entry=_parse_token(reply, "Acfl-Head-Entry", _MAX_ENTRY_BYTES),
+                _head_entry=parse_token(reply, "Acfl-Head-Entry", _MAX_ENTRY_BYTES),
                 _is_incumbent_withdrawn=reply.headers.get("Acfl-Withdrawn") == "1",
                 _is_deciding=is_deciding,
+                _metrics_ticket=answer._metrics_ticket,
             )
 
         # After an expired training URL the next check-in names the served model in Acfl-Have, so it
         # is fast unless that model was replaced too. A check-in without an offer has no such URL.
         offers = {"Acfl-Decide": "1"} if is_deciding else {}
-        if evaluate is not None and signature is not None:
+        if evaluate is not None:
             offers["Acfl-Evaluate"] = "1"
         headers |= offers
         for index in count():
@@ -241,11 +290,16 @@ class Client:
                 headers = {key: value for key, value in headers.items() if key not in offers}
             if self._last_model is not None:
                 headers["Acfl-Have"] = self._last_model.etag
-            with suppress(_TrainingModelExpiredError):
+            try:
                 assignment = self._request_model(
                     "POST", self._path + "/checkins", parse_assignment, headers, body
                 )
                 break
+            except _TrainingModelExpiredError:
+                continue
+            except RefusedError as refusal:
+                self._record_refusal(refusal)
+                raise
         if evaluate is None:
             return assignment
         loss, get_model = None, partial(self._get_model, assignment)
@@ -285,7 +339,9 @@ class Client:
         if self.has_pending_upload():
             raise AcflError("the outbox holds an unacknowledged update; call resume_upload first")
         if assignment.ticket is None or assignment.signature is None:
-            raise ValueError("assignment has no ticket, because its check-in had no signature")
+            raise ValueError(
+                "assignment has no ticket: the check-in had no signature or was ineligible"
+            )
         if assignment._training_path and "training_parameters" not in vars(assignment):
             raise ValueError("train assignment.training_parameters, not assignment.parameters")
         if example_count < 1:
@@ -304,7 +360,7 @@ class Client:
             {**dict(zip(_OUTBOX_KEYS, update, strict=True)), "last_sequence": sequence}
         )
         self._state.reserve_space(len(body))
-        receipt, is_evaluation_requested = self._send_outbox(*update)
+        receipt, is_evaluation_requested = self._send_outbox(*update, is_resumed=False)
         if is_evaluation_requested and assignment._evaluate is not None:
             try:
                 self.check_in(
@@ -350,6 +406,21 @@ class Client:
         """Store signature. fingerprint must change whenever the device's data does."""
         with suppress(AcflError):
             self._cache.save_body("signature", np.asarray(signature, "<f4").tobytes(), fingerprint)
+
+    def _get_check_in_headers(self, is_deciding: bool) -> dict[str, str]:
+        headers = {**self._headers, **self._model_reader.get_request_headers()}
+        headers["Acfl-Task"] = self.cluster.get_task().task_id
+        if received := self._state.get_value("received"):
+            headers["Acfl-Received"] = received
+        if is_deciding and (incumbent_entry := self._cache.get_fingerprint("deployment")):
+            headers["Acfl-Incumbent"] = incumbent_entry
+        return headers
+
+    def _record_refusal(self, refusal: RefusedError) -> Answer | None:
+        """Return the deferral that refusal stands for, if any, after storing its delay."""
+        if deferral := Answer.from_refusal(refusal):
+            self._schedule.suspend_requests(deferral.next_upload_seconds)
+        return deferral
 
     def _write_local_tensors(self, tensors: Parameters) -> None:
         self._state.set_values({"local_tensors": encode_tensors(tensors)})
@@ -404,7 +475,7 @@ class Client:
         body: bytes | None = None,
     ) -> _ModelType:
         def read_reply(reply: httpx.Response) -> tuple[_ModelType, str]:
-            received = _parse_token(reply, "Acfl-Received", _MAX_RECEIVED_BYTES)
+            received = parse_token(reply, "Acfl-Received", _MAX_RECEIVED_BYTES)
             try:
                 return parse_reply(reply), received
             except RefusedError as refusal:
@@ -440,22 +511,28 @@ class Client:
         return Model(int(reply.headers["Acfl-Group"]), version, reply.headers["ETag"], parameters)
 
     def _send_outbox(
-        self, sequence: int, ticket: str, example_count: int, body: bytes
+        self, sequence: int, ticket: str, example_count: int, body: bytes, is_resumed: bool = True
     ) -> tuple[Receipt, bool]:
         """Return the receipt, and whether the cluster asks for another evaluation."""
         headers = {"Acfl-Ticket": ticket, "Acfl-Example-Count": str(example_count)}
+        digest = hashlib.sha256(body).hexdigest()
         max_sequence = sequence + _MAX_RENUMBERING_COUNT
         while True:
             parse_receipt = partial(_parse_receipt, sequence)
             try:
                 result = self.cluster.connection.send_request(
-                    "PUT", f"{self._path}/updates/{sequence}", parse_receipt, headers, body
+                    "PUT",
+                    f"{self._path}/updates/{sequence}?sha256={digest}",
+                    parse_receipt,
+                    headers,
+                    body,
+                    upload=UploadProgress(len(body), is_resumed),
                 )
             except RefusedError as refusal:
                 # A conflict proves that another body, such as an earlier installation's, holds
                 # this sequence, so this body was never applied. sequence_superseded does not.
                 if refusal.code == "sequence_conflict" and sequence < max_sequence:
-                    sequence += 1
+                    sequence, is_resumed = sequence + 1, False
                     self._state.set_values({"outbox.sequence": sequence, "last_sequence": sequence})
                     continue
                 if refusal.code not in OUTBOX_PRESERVING_CODES:
@@ -465,12 +542,11 @@ class Client:
             return result
 
 
-def _parse_token(reply: httpx.Response, header: str, max_bytes: int) -> str:
-    """Return an opaque value that later requests repeat, or "" if header is absent."""
-    token: str = reply.headers.get(header, "")
-    if len(token) > max_bytes or not (token.isascii() and token.isprintable()):
-        raise ValueError(f"{header} is {token!r}, expected up to {max_bytes} ASCII characters")
-    return token
+def _parse_answer(reply: httpx.Response) -> tuple[Answer, httpx.Response]:
+    # Reading to the end keeps the connection reusable. A node of release 0.3 sends a model.
+    if reply.status_code == httpx.codes.NO_CONTENT:
+        reply.read()
+    return Answer.from_reply(reply), reply
 
 
 def _parse_receipt(sequence: int, reply: httpx.Response) -> tuple[Receipt, bool]:

@@ -3,7 +3,7 @@
 import json
 import os
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from typing import Any, TypeVar
 
@@ -11,6 +11,7 @@ import httpx
 
 from acfl._connection import Connection, Token
 from acfl._errors import RefusedError
+from acfl._pacing import build_attribute_header, format_client_path
 from acfl._shared_bodies import SharedBodies
 from acfl._signature import Reference
 from acfl._task import Task
@@ -49,9 +50,10 @@ class Cluster:
             endpoints = endpoints.split(",")
         if not re.fullmatch(_TASK_NAME_PATTERN, task):
             raise ValueError(f"task {task!r} must match {_TASK_NAME_PATTERN}")
-        if task != _DEFAULT_TASK_NAME:
-            endpoints = [f"{url.strip().rstrip('/')}/tasks/{task}" for url in endpoints]
-        self.connection = Connection(endpoints, token, ca_file, request_timeout, retry_timeout)
+        prefix = "" if task == _DEFAULT_TASK_NAME else f"/tasks/{task}"
+        self.connection = Connection(
+            endpoints, token, ca_file, request_timeout, retry_timeout, prefix
+        )
         self._task: Task | None = None
         self.shared_bodies = SharedBodies(self.connection, self.get_task, self._verify_reply_task)
 
@@ -108,18 +110,37 @@ class Cluster:
         """Return the groups of GET /v1/groups. Needs a viewer or admin token."""
         return list(self._request_json("GET", "/v1/groups")["groups"])
 
+    def get_group_history(self, group: int) -> dict[str, Any]:
+        """Return the reply to GET /v1/groups/{group}/history. Needs a viewer or admin token."""
+        return self._request_json("GET", f"/v1/groups/{group}/history")
+
+    def list_client_tasks(
+        self, client_id: str, attributes: Mapping[str, str] | None = None
+    ) -> list[dict[str, Any]]:
+        """Return the name, task_id and model_id of each task that a client may train for.
+
+        It needs that client's token, and does not depend on this Cluster's task.
+        """
+        return self.connection.send_request(
+            "GET",
+            format_client_path(client_id) + "/tasks",
+            lambda reply: list(reply.json()["tasks"]),
+            build_attribute_header(attributes),
+            is_task_path=False,
+        )
+
     def _refresh_task(self) -> Task:
         """Download the task, with one attempt for each endpoint."""
-        self._task = self._download_task(is_single_pass=True)
+        self._task = self._download_task(self.connection.endpoint_count)
         return self._task
 
-    def _download_task(self, *, is_single_pass: bool = False) -> Task:
+    def _download_task(self, max_attempt_count: int | None = None) -> Task:
         """Raise task_mismatch if another task has replaced the one in memory."""
         task = self.connection.send_request(
             "GET",
             "/v1/task",
             lambda reply: Task.from_json(reply.json()),
-            is_single_pass=is_single_pass,
+            max_attempt_count=max_attempt_count,
         )
         if self._task is not None and task.task_id != self._task.task_id:
             detail = f"the cluster's task is now {task.task_id}; create a new Cluster and Client"

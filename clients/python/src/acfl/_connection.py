@@ -14,6 +14,7 @@ import httpx
 from acfl._endpoint import Endpoint
 from acfl._errors import UnavailableError
 from acfl._refusals import RetryableReplyError, convert_error_reply
+from acfl._resumable import UploadProgress
 
 Result = TypeVar("Result")
 Token = str | Callable[[], str]
@@ -43,6 +44,7 @@ class Connection:
         ca_file: str | os.PathLike[str] | None,
         request_timeout: float,
         retry_timeout: float,
+        task_prefix: str = "",
     ) -> None:
         if not endpoints:
             raise ValueError("endpoints is empty")
@@ -50,6 +52,8 @@ class Connection:
         self._endpoints = [Endpoint(url, token is not None, ssl_context) for url in endpoints]
         # A random order spreads clients, and a failed node's clients, over the nodes.
         random.SystemRandom().shuffle(self._endpoints)
+        self.endpoint_count = len(endpoints)
+        self._task_prefix = task_prefix
         self._endpoint_index = 0
         self._token = token
         self._retry_timeout = retry_timeout
@@ -68,14 +72,16 @@ class Connection:
         body: bytes | None = None,
         *,
         is_streamed: bool = False,
-        is_single_pass: bool = False,
+        is_task_path: bool = True,
+        max_attempt_count: int | None = None,
+        upload: UploadProgress | None = None,
     ) -> Result:
         """Repeat an idempotent request until it succeeds, is refused, or retry_timeout expires.
 
         parse_reply receives each 2xx reply. If it raises KeyError, TypeError or ValueError, the
         reply is not a valid one (a captive portal's page, for example) and the request is retried.
         If is_streamed, parse_reply must read the body itself. It also receives the 416 of a Range.
-        If is_single_pass, the number of attempts is at most that of the endpoints.
+        With upload, the request is a PUT whose attempts send only what the cluster lacks.
         """
         deadline = time.monotonic() + self._retry_timeout
         backoff = _MIN_BACKOFF_SECONDS
@@ -91,9 +97,10 @@ class Connection:
             attempt_count += 1
             endpoint_index = self._endpoint_index
             endpoint = self._endpoints[endpoint_index]
-            url = endpoint.url + path
+            url = endpoint.url + (self._task_prefix if is_task_path else "") + path
+            offset = upload.offset if upload else 0
             request = self._build_request(
-                method, url, headers or {}, body, connect_timeout, read_timeout
+                method, url, headers or {}, body or b"", offset, connect_timeout, read_timeout
             )
             retry_after = 0.0
             untrusted_indexes.discard(endpoint_index)
@@ -102,7 +109,10 @@ class Connection:
                     endpoint.acquire_connection() as connection,
                     closing(_send_with_redirects(connection, request)) as reply,
                 ):
-                    _check_status(request, reply, body or b"")
+                    if (content := _read_error_body(request, reply)) is not None:
+                        if upload and upload.lower_offset(reply, content):
+                            continue
+                        raise convert_error_reply(reply, content, body or b"")
                     if not is_streamed:
                         content = b"".join(read_chunks(reply, _MAX_BUFFERED_REPLY_BYTES))
                         reply = httpx.Response(
@@ -130,7 +140,9 @@ class Connection:
                 if isinstance(error, httpx.ConnectTimeout):
                     connect_timeout *= growth_factor
             self._endpoint_index = (endpoint_index + 1) % len(self._endpoints)
-            if is_single_pass and attempt_count == len(self._endpoints):
+            if upload and upload.record_failure():
+                deadline, backoff = time.monotonic() + self._retry_timeout, _MIN_BACKOFF_SECONDS
+            if attempt_count == max_attempt_count:
                 raise UnavailableError(f"{method} {url} ended with {failure}", is_outcome_unknown)
             delay = retry_after + random.SystemRandom().uniform(backoff / 2, backoff)
             if time.monotonic() + delay > deadline:
@@ -153,14 +165,18 @@ class Connection:
         method: str,
         url: str,
         headers: Mapping[str, str],
-        body: bytes | None,
+        body: bytes,
+        offset: int,
         connect_timeout: float,
         read_timeout: float,
     ) -> httpx.Request:
         headers = {"User-Agent": "acfl-python", **headers, **self._get_authorization()}
         headers["Accept-Encoding"] = "identity"
         if body:
-            headers["Content-Length"] = str(len(body))
+            headers["Content-Length"] = str(len(body) - offset)
+        if offset:
+            method = "POST"
+            headers |= {"Content-Type": "application/partial-upload", "Upload-Offset": str(offset)}
         timeout = httpx.Timeout(
             self._request_timeout,
             connect=min(self._request_timeout, connect_timeout),
@@ -170,7 +186,7 @@ class Connection:
             method,
             url,
             headers=headers,
-            content=_split_body(body) if body else None,
+            content=_split_body(body, offset) if offset < len(body) else None,
             extensions={"timeout": timeout.as_dict()},
         )
 
@@ -212,18 +228,17 @@ def _is_certificate_failure(error: BaseException | None) -> bool:
     return error is not None
 
 
-def _split_body(body: bytes) -> Iterator[bytes]:
-    for offset in range(0, len(body), _BODY_CHUNK_BYTES):
+def _split_body(body: bytes, start: int) -> Iterator[bytes]:
+    for offset in range(start, len(body), _BODY_CHUNK_BYTES):
         yield body[offset : offset + _BODY_CHUNK_BYTES]
 
 
-def _check_status(request: httpx.Request, reply: httpx.Response, request_body: bytes) -> None:
-    """Raise RefusedError for a permanent failure, and RetryableReplyError for any other."""
+def _read_error_body(request: httpx.Request, reply: httpx.Response) -> bytes | None:
+    """Return None if reply is no error."""
     is_range_past_end = reply.status_code == httpx.codes.REQUESTED_RANGE_NOT_SATISFIABLE
     if reply.is_success or (is_range_past_end and "Range" in request.headers):
-        return
-    content = b""
+        return None
     # The status suffices if a proxy has cut off or compressed the body.
     with suppress(httpx.TransportError, ValueError):
-        content = b"".join(read_chunks(reply, _MAX_BUFFERED_REPLY_BYTES))
-    raise convert_error_reply(reply, content, request_body)
+        return b"".join(read_chunks(reply, _MAX_BUFFERED_REPLY_BYTES))
+    return b""

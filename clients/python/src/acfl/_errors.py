@@ -9,7 +9,7 @@ class RefusedError(AcflError):
     """The cluster or a proxy refused a request, and would refuse an unchanged retry.
 
     Attributes:
-        next_upload_seconds: With the code window_exhausted, the time until the next round.
+        next_upload_seconds: If positive, the time until the next round.
     """
 
     def __init__(self, status: int, code: str, detail: str, next_upload_seconds: int = 0) -> None:

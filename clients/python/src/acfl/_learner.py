@@ -1,12 +1,14 @@
 """The interface of a device's model and data, and the calls that isolate its memory."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Collection
 from contextlib import AbstractContextManager, nullcontext
 from typing import Any
 
 from acfl._encoding import Parameters
 from acfl._evaluation import compute_loss
 from acfl._parameters import copy_parameters
+from acfl._report import Metrics
 from acfl._safetensors import convert_array
 from acfl._signature import Reference, Signature
 
@@ -19,6 +21,8 @@ class Learner(ABC):
 
     # Whether load_model derives running statistics from the data, so that any value is legitimate.
     _estimates_statistics = False
+    # The latest config, for a learner whose load_model needs one.
+    _last_config: Any = None
 
     @abstractmethod
     def compute_signature(self, reference: Reference, config: Any) -> Signature | None:
@@ -48,6 +52,15 @@ class Learner(ABC):
         It selects the model to deploy. The default has only the held-out data of evaluate.
         """
         return self.evaluate(parameters, config)
+
+    def compute_metrics(
+        self, parameters: Parameters, config: Any, names: Collection[str]
+    ) -> Metrics:
+        """Return a sum and a count for any of the task's metrics, which names lists.
+
+        A sampled round calls it with the deployed model. Use held-out data or live counters.
+        """
+        return {}
 
     def preserve_model(self) -> AbstractContextManager[None]:
         """Return a context manager that restores the deployed model if its block raises.

@@ -12,6 +12,7 @@ from acfl._safetensors import is_truncated
 # These refusals concern the credentials, the URL or the cluster, so the outbox keeps the update.
 OUTBOX_PRESERVING_CODES = frozenset(
     {"forbidden", "method_not_allowed", "not_found", "task_not_found", "unauthenticated"}
+    | {"overloaded", "rate_limited"}
 )
 
 # A gateway can send problem documents too, so only these codes identify a node's.
@@ -23,7 +24,7 @@ _NODE_CODES_BY_STATUS = {
     405: {"method_not_allowed"},
     408: {"body_timeout"},
     409: {"operation_rejected", "sequence_conflict", "sequence_superseded"}
-    | {"task_conflict", "task_mismatch", "window_exhausted"},
+    | {"offset_mismatch", "task_conflict", "task_mismatch", "window_exhausted"},
     410: {"task_ended", "ticket_expired"},
     412: {"precondition_failed"},
     413: {"body_too_large"},
@@ -35,7 +36,7 @@ _NODE_CODES_BY_STATUS = {
     503: {"outcome_unknown", "overloaded", "unavailable"},
 }
 # Codes with a 4xx status for which an unchanged request can succeed later.
-_RETRYABLE_CODES = frozenset({"body_timeout", "rate_limited"})
+_RETRYABLE_CODES = frozenset({"body_timeout", "offset_mismatch", "rate_limited"})
 # Codes with a 5xx status which state that the request changed nothing.
 _NO_EFFECT_CODES = frozenset({"overloaded", "unavailable"})
 _MAX_QUOTED_BODY_BYTES = 100
@@ -46,7 +47,7 @@ class RetryableReplyError(Exception):
 
     def __init__(self, reply: httpx.Response, description: str, is_outcome_unknown: bool) -> None:
         super().__init__(description)
-        self.retry_after = _parse_retry_after(reply.headers.get("Retry-After", ""))
+        self.retry_after = parse_retry_after(reply)
         self.is_outcome_unknown = is_outcome_unknown
 
 
@@ -55,7 +56,7 @@ def convert_error_reply(
 ) -> RefusedError | RetryableReplyError:
     """Return the exception for a reply other than 2xx, whose body is content."""
     status = reply.status_code
-    if (refusal := _parse_node_problem(status, content)) is None:
+    if (refusal := parse_node_problem(status, content)) is None:
         excerpt = content[:_MAX_QUOTED_BODY_BYTES]
         # A retry of a body that a proxy never accepts would block the outbox permanently.
         if status == httpx.codes.REQUEST_ENTITY_TOO_LARGE:
@@ -63,7 +64,7 @@ def convert_error_reply(
             return RefusedError(status, "body_too_large", detail)
         return RetryableReplyError(reply, f"HTTP {status} {excerpt!r}", is_outcome_unknown=True)
     is_truncated_in_transit = refusal.code == "truncated_body" and not is_truncated(request_body)
-    if (
+    if refusal.next_upload_seconds or (
         reply.is_client_error
         and refusal.code not in _RETRYABLE_CODES
         and not is_truncated_in_transit
@@ -73,20 +74,20 @@ def convert_error_reply(
     return RetryableReplyError(reply, str(refusal), is_outcome_unknown)
 
 
-def _parse_node_problem(status: int, content: bytes) -> RefusedError | None:
+def parse_node_problem(status: int, content: bytes) -> RefusedError | None:
     try:
         problem = json.loads(content)
         if problem["status"] != status or problem["code"] not in _NODE_CODES_BY_STATUS[status]:
             return None
-    except (KeyError, RecursionError, TypeError, ValueError):
+        delay = max(0, int(problem.get("next_upload_s", 0)))
+    except (KeyError, OverflowError, RecursionError, TypeError, ValueError):
         return None
-    return RefusedError(
-        status, problem["code"], problem.get("detail", ""), problem.get("next_upload_s", 0)
-    )
+    return RefusedError(status, problem["code"], problem.get("detail", ""), delay)
 
 
-def _parse_retry_after(text: str) -> float:
+def parse_retry_after(reply: httpx.Response) -> float:
     """Return seconds for both forms of RFC 9110, since a proxy may send a date."""
+    text = reply.headers.get("Retry-After", "")
     if text.isdecimal():
         return float(text)
     date = parsedate_tz(text)

@@ -2,15 +2,16 @@
 
 import logging
 import math
-from collections.abc import Collection, Iterable
-from dataclasses import dataclass, field
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
-from typing import Any
+from functools import cached_property
+from typing import Any, TypeVar
 
 import numpy as np
 
 from acfl._autocast import disable_autocast_cache
-from acfl._client import Client, Receipt
+from acfl._client import Assignment, Client, Receipt
 from acfl._decision import ModelSource
 from acfl._deployment import INITIAL_ENTRY, Deployment
 from acfl._encoding import Parameters
@@ -18,11 +19,14 @@ from acfl._errors import AcflError, RefusedError
 from acfl._evaluation import compute_loss
 from acfl._learner import Learner, evaluate_copy, train_copy
 from acfl._local_tensors import LocalTensors
+from acfl._pacing import Answer
 from acfl._parameters import copy_parameters
+from acfl._report import Report
 from acfl._selection import Selection
 from acfl._signature import Signature
 from acfl._task import Task
 
+_Result = TypeVar("_Result")
 _logger = logging.getLogger("acfl")
 
 
@@ -31,17 +35,18 @@ class RoundResult:
     """The outcome of run_round.
 
     Attributes:
-        group: The group that served the client.
-        version: The version of the served model.
-        receipt: The acknowledgment, or None if the client has no data or skipped its upload.
+        group: The client's group, or 0 if a deferral named none.
+        version: The version of the latest model that the client has received.
+        receipt: The acknowledgment, or None if the client was deferred or has no data.
         losses: The held-out loss of the "served" model, of that model "fine_tuned" on the device,
             of the initial model trained on "local" data alone, and of the device rule's choice.
-            Empty without held-out data.
+            Empty without training or held-out data. "local" is NaN unless the round is sampled.
         best_source: The model to deploy: one of the first three, the "head" of the client's group,
             the "incumbent", which an earlier round deployed, or the "initial" model.
         parameters: The tensors of that model.
-        next_upload_seconds: Positive if a private task takes no further update in this window, so
-            the round skipped its upload. It is the time until the next round.
+        next_upload_seconds: With a deferral, the time until the next round.
+        deferral: The cluster's reason for a round without training, such as "interval", or None.
+        metrics_error: The error of Learner.compute_metrics, or the refusal of its result.
     """
 
     group: int
@@ -51,14 +56,17 @@ class RoundResult:
     best_source: ModelSource
     parameters: Parameters = field(repr=False)
     next_upload_seconds: int = 0
+    deferral: str | None = None
+    metrics_error: Exception | None = None
 
 
 @disable_autocast_cache()
 def run_round(client: Client, learner: Learner, local_tensors: Collection[str] = ()) -> RoundResult:
-    """Check in, report held-out losses, train, upload one update, and load the model to deploy.
+    """Ask whether to train; if invited, train and upload one update. Load the model to deploy.
 
     On the device's data, that model is at most 1% worse than the last one and the initial model.
-    If the outbox holds the update of an interrupted round, that update is this round's upload.
+    A deferred round at most refreshes the model. So does one whose upload is the update of an
+    interrupted round. Neither computes a signature or trains.
 
     Args:
         client: The device's identity and state.
@@ -66,125 +74,216 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
         local_tensors: Glob patterns of tensors that are frozen in the task but trained on the
             device. Their values stay in the client's state file and replace the served ones.
     """
-    with learner.preserve_model():
-        return _run_steps(client, learner, local_tensors)
-
-
-def _run_steps(client: Client, learner: Learner, local_tensors: Collection[str]) -> RoundResult:
-    local_names = _get_local_names(client.cluster.get_task(), local_tensors)
-    receipt = _resume_interrupted_upload(client)
-    local = LocalTensors(client, local_names)
-    initial_model = client.get_reference().parameters
-
-    def evaluate_model(parameters: Parameters) -> float | None:
-        model = {**parameters, **copy_parameters(local.values)}
-        return learner.evaluate(model, _copy_config(client))
-
-    def evaluate_all_data(parameters: Parameters) -> float | None:
-        return learner.evaluate_all_data(parameters, _copy_config(client))
-
-    def prepare_check_in() -> tuple[Signature | None, bool]:
-        signature = _get_signature(client, learner)
-        loss = None if signature is None else evaluate_model(copy_parameters(initial_model))
-        return signature, loss is not None and not math.isnan(loss)
-
-    settings_version = client.cluster.get_task().settings_version
+    report = Report()
     try:
-        signature, has_held_out_data = prepare_check_in()
-    except AcflError:
+        with learner.preserve_model():
+            result = _Round(client, learner, local_tensors, report).run_steps()
+    except Exception as error:
+        report.send_outcome(client, error)
         raise
-    except Exception:
-        # An outdated client_config can cause the failure, and only a check-in would replace it.
-        if not _refresh_settings(client, settings_version):
+    report.send_outcome(client)
+    return replace(result, metrics_error=report.metrics_error)
+
+
+class _Round:
+    """One call of run_round."""
+
+    def __init__(
+        self, client: Client, learner: Learner, local_tensors: Collection[str], report: Report
+    ) -> None:
+        self._client = client
+        self._learner = learner
+        self._report = report
+        self._local_names = _get_local_names(client.cluster.get_task(), local_tensors)
+        self._receipt: Receipt | None = None
+        self._losses: dict[ModelSource, float] = {}
+        # The model whose local tensors replace the stored ones.
+        self._stored_model: Parameters | None = None
+
+    @cached_property
+    def _local(self) -> LocalTensors:
+        return LocalTensors(self._client, self._local_names)
+
+    @cached_property
+    def _initial_model(self) -> Parameters:
+        with self._report.enter_step("download"):
+            return self._client.get_reference().parameters
+
+    def run_steps(self) -> RoundResult:
+        client = self._client
+        if suspension := client._schedule.get_suspension():
+            return self._keep_deployment(suspension)
+        self._receipt = _resume_interrupted_upload(client)
+        answer = client.ask_to_train(lambda: self._call_learner(self._has_held_out_data))
+        if answer.deferral and not answer.is_refresh_required:
+            return self._keep_deployment(answer)
+        self._report.ticket = answer._metrics_ticket
+        is_invited = not answer.deferral and self._receipt is None
+        try:
+            assignment = self._check_in(is_invited)
+        except RefusedError as refusal:
+            if deferral := Answer.from_refusal(refusal, answer.group):
+                self._report.ticket = ""
+                return self._keep_deployment(deferral)
             raise
-        signature, has_held_out_data = prepare_check_in()
-    is_deciding = has_held_out_data or compute_loss(evaluate_all_data, initial_model) is not None
-    if local_names and signature is not None and not is_deciding:
-        raise ValueError(
-            "local_tensors needs a loss to detect a diverged training, but the learner's "
-            "evaluate_all_data returned None on a device that has data"
-        )
-    # The cluster delays its releases for the reports of the devices that offer to evaluate.
-    assignment = client.check_in(
-        signature, evaluate_model if has_held_out_data else None, is_deciding=is_deciding
-    )
-    selection = Selection(client, assignment, evaluate_all_data, local.values)
-    stored_model: Parameters | None = None
-    if local_names:
-        stored_losses = list(selection.losses.values())
-        selection.add_candidate(Deployment("initial", INITIAL_ENTRY, initial_model))
-        if all(_is_doubled(loss, selection.losses["initial"]) for loss in stored_losses):
-            _logger.warning("discarding the stored local tensors, which double the initial loss")
-            local.reset_values()
-            stored_model = initial_model
-    choice = selection.select_candidate()
-    served_model = {**assignment.parameters, **local.values}
-    losses: dict[ModelSource, float] = {}
-    example_count = 0
+        self._report.ticket = assignment._metrics_ticket
+        selection = self._create_selection(assignment)
+        if assignment.ticket is not None and not assignment.deferral:
+            self._train_and_upload(assignment, selection)
 
-    def record_loss(model: Deployment) -> None:
-        if (loss := evaluate_copy(learner, model.parameters, _copy_config(client))) is not None:
-            losses[model.source] = loss
-
-    if assignment.ticket is not None:
-        trained, example_count = train_copy(
-            learner, {**assignment.training_parameters, **local.values}, _copy_config(client)
-        )
-    if example_count != 0:
-        if learner._estimates_statistics:
-            trained = assignment.task.revert_large_statistics(
-                assignment.training_parameters, trained
-            )
-        # A round that skips its upload must not deploy or store a diverged model either.
-        assignment.task.validate_update(assignment.training_parameters, trained)
-        local.validate_values(trained)
-        if assignment.served_loss is None:
-            record_loss(Deployment("served", assignment.entry, served_model))
-        else:
-            losses["served"] = assignment.served_loss
-        if losses:
-            with learner.isolate_training():
-                local_model, _ = train_copy(
-                    learner, {**initial_model, **local.values}, _copy_config(client)
+        # load_model is the last step that can fail, because a learner need not be able to undo it.
+        with self._local.replace_stored(self._stored_model):
+            choice = selection.store_choice(selection.select_candidate())
+            if self._report.ticket and (names := assignment.task.metrics):
+                self._report.record_metrics(
+                    lambda: self._learner.compute_metrics(
+                        copy_parameters(choice.parameters), _copy_config(client), names
+                    )
                 )
-            if choice.source != "served":
-                record_loss(choice)
-            models = (
-                Deployment("fine_tuned", assignment._head_entry or assignment.entry, trained),
-                Deployment("local", "", local_model),
+            self._load_model(choice)
+        return self._build_result(answer if answer.deferral else assignment, choice)
+
+    def _keep_deployment(self, answer: Answer) -> RoundResult:
+        """End a deferred round that has received no model."""
+        deployment = self._client.load_deployment() or Deployment(
+            "initial", INITIAL_ENTRY, copy_parameters({**self._initial_model, **self._local.values})
+        )
+        self._load_model(deployment)
+        return self._build_result(answer, deployment)
+
+    def _load_model(self, deployment: Deployment) -> None:
+        self._learner._last_config = _copy_config(self._client)
+        self._learner.load_model(copy_parameters(deployment.parameters))
+
+    def _build_result(self, reply: Answer | Assignment, deployment: Deployment) -> RoundResult:
+        return RoundResult(
+            reply.group,
+            self._client._state.get_value("min_version", 0),
+            self._receipt,
+            self._losses,
+            deployment.source,
+            deployment.parameters,
+            reply.next_upload_seconds,
+            reply.deferral,
+        )
+
+    def _check_in(self, is_invited: bool) -> Assignment:
+        initial_model = self._initial_model
+
+        def inspect_data() -> tuple[Signature | None, bool]:
+            with self._report.enter_step("signature"):
+                signature = _get_signature(self._client, self._learner) if is_invited else None
+            return signature, self._has_held_out_data()
+
+        signature, has_held_out_data = self._call_learner(inspect_data)
+        is_deciding = (
+            has_held_out_data or compute_loss(self._evaluate_all_data, initial_model) is not None
+        )
+        if self._local_names and signature is not None and not is_deciding:
+            raise ValueError(
+                "local_tensors needs a loss to detect a diverged training, but the learner's "
+                "evaluate_all_data returned None on a device that has data"
             )
-            for model in models:
-                record_loss(model)
-            best = min((choice, *models), key=lambda model: _get_rank(losses.get(model.source)))
-            if best is not choice:
-                selection.add_candidate(best)
-                choice = selection.select_candidate()
-        if local_names and _has_diverged(selection, served_model, trained, local_names):
+        # The cluster delays its releases for the reports of the devices that offer to evaluate.
+        evaluate = self._evaluate_with_local_tensors if has_held_out_data else None
+        with self._report.enter_step("download"):
+            return self._client.check_in(signature, evaluate, is_deciding=is_deciding)
+
+    def _call_learner(self, function: Callable[[], _Result]) -> _Result:
+        """Call function before the check-in, and again if it fails with outdated settings."""
+        settings_version = self._client.cluster.get_task().settings_version
+        try:
+            return function()
+        except AcflError:
+            raise
+        except Exception:
+            if not _refresh_settings(self._client, settings_version):
+                raise
+            return function()
+
+    def _has_held_out_data(self) -> bool:
+        loss = compute_loss(self._evaluate_with_local_tensors, self._initial_model)
+        return loss is not None and not math.isnan(loss)
+
+    def _evaluate_with_local_tensors(self, parameters: Parameters) -> float | None:
+        model = {**parameters, **copy_parameters(self._local.values)}
+        with self._report.enter_step("evaluation"):
+            return self._learner.evaluate(model, _copy_config(self._client))
+
+    def _evaluate_all_data(self, parameters: Parameters) -> float | None:
+        with self._report.enter_step("evaluation"):
+            return self._learner.evaluate_all_data(parameters, _copy_config(self._client))
+
+    def _create_selection(self, assignment: Assignment) -> Selection:
+        selection = Selection(self._client, assignment, self._evaluate_all_data, self._local.values)
+        if self._local_names:
+            stored_losses = list(selection.losses.values())
+            selection.add_candidate(Deployment("initial", INITIAL_ENTRY, self._initial_model))
+            if all(_is_doubled(loss, selection.losses["initial"]) for loss in stored_losses):
+                _logger.warning(
+                    "discarding the stored local tensors, which double the initial loss"
+                )
+                self._local.reset_values()
+                self._stored_model = self._initial_model
+        return selection
+
+    def _train_and_upload(self, assignment: Assignment, selection: Selection) -> None:
+        start, task = assignment.training_parameters, assignment.task
+        with self._report.enter_step("training"):
+            trained, example_count = self._train_model(start)
+            if example_count == 0:
+                return
+            if self._learner._estimates_statistics:
+                trained = task.revert_large_statistics(start, trained)
+            task.validate_update(start, trained)
+            self._local.validate_values(trained)
+        served_model = {**assignment.parameters, **self._local.values}
+        if assignment.served_loss is None:
+            self._record_loss(Deployment("served", assignment.entry, served_model))
+        else:
+            self._losses["served"] = assignment.served_loss
+        if self._losses:
+            self._add_personal_model(assignment, selection, trained)
+        if self._local_names and _has_diverged(selection, served_model, trained, self._local_names):
             _logger.warning("discarding the trained local tensors, which double the served loss")
         else:
-            stored_model = trained
-        if receipt is None and not assignment.next_upload_seconds:
-            receipt = client.upload(
+            self._stored_model = trained
+        with self._report.enter_step("upload"):
+            self._receipt = self._client.upload(
                 assignment,
                 trained,
                 example_count,
-                served_loss=losses.get("served"),
-                local_loss=losses.get("local"),
+                served_loss=self._losses.get("served"),
+                local_loss=self._losses.get("local"),
             )
 
-    # load_model is the last step that can fail, because a learner need not be able to undo it.
-    with local.replace_stored(stored_model):
-        choice = selection.store_choice(choice)
-        learner.load_model(copy_parameters(choice.parameters))
-    return RoundResult(
-        assignment.group,
-        assignment.version,
-        receipt,
-        losses,
-        choice.source,
-        choice.parameters,
-        assignment.next_upload_seconds,
-    )
+    def _train_model(self, start: Parameters) -> tuple[Parameters, int]:
+        return train_copy(
+            self._learner, {**start, **self._local.values}, _copy_config(self._client)
+        )
+
+    def _add_personal_model(
+        self, assignment: Assignment, selection: Selection, trained: Parameters
+    ) -> None:
+        """Add the fine-tuned or the local model, if it beats the choice on held-out data."""
+        models = [Deployment("fine_tuned", assignment._head_entry or assignment.entry, trained)]
+        if assignment.skips_local:
+            self._losses["local"] = math.nan
+        else:
+            with self._report.enter_step("training"), self._learner.isolate_training():
+                models.append(Deployment("local", "", self._train_model(self._initial_model)[0]))
+        choice = selection.select_candidate()
+        for model in models if choice.source == "served" else (choice, *models):
+            self._record_loss(model)
+        best = min((choice, *models), key=lambda model: _get_rank(self._losses.get(model.source)))
+        if best is not choice:
+            selection.add_candidate(best)
+
+    def _record_loss(self, model: Deployment) -> None:
+        with self._report.enter_step("evaluation"):
+            loss = evaluate_copy(self._learner, model.parameters, _copy_config(self._client))
+        if loss is not None:
+            self._losses[model.source] = loss
 
 
 def match_names(names: Collection[str], patterns: Iterable[str]) -> set[str]:

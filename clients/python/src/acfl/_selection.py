@@ -74,6 +74,11 @@ class Selection:
 
     def store_choice(self, choice: Deployment) -> Deployment:
         """Return choice once it is durable, or else a model that needs no space in the file."""
+        choice = self._write_choice(choice)
+        self._client._schedule.record_refresh()
+        return choice
+
+    def _write_choice(self, choice: Deployment) -> Deployment:
         incumbent = self._candidates.get("incumbent")
         if (
             incumbent is not None

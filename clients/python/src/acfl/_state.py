@@ -7,6 +7,8 @@ a CRC-32 of the key and the value, since SQLite has no checksums. Version 1 lack
     last_sequence         the highest sequence number that this client has used
     min_version           the highest model version that this client has received
     received              the last Acfl-Received token
+    ask_after             the Unix time before which the client sends no request
+    refreshed_at          the Unix time of the device rule's last decision
     outbox.sequence, outbox.ticket, outbox.example_count, outbox.body
                           the update in flight; all four rows exist, or none does
     local_tensors         safetensors of the tensors that never leave the device

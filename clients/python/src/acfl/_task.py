@@ -62,6 +62,7 @@ class Task:
     max_absolute_value: float
     client_config: Any
     settings_version: int
+    metrics: tuple[str, ...] = ()
 
     @classmethod
     def from_json(cls, document: Mapping[str, Any]) -> "Task":
@@ -84,6 +85,7 @@ class Task:
             max_absolute_value=document["limits"]["max_absolute_value"],
             client_config={} if client_config is None else client_config,
             settings_version=document["settings_version"],
+            metrics=tuple(document.get("metrics", ())),
         )
 
     def select_default_encoding(self) -> Encoding:

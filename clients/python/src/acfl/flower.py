@@ -6,6 +6,7 @@ import inspect
 import logging
 import sys
 import time
+from abc import abstractmethod
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from typing import Any, Protocol
@@ -78,9 +79,24 @@ def encode_task(
 class _FlowerAdapter(BlackBoxLearner):
     """Loads a model by evaluating it, because Flower has no call that only sets parameters."""
 
-    _last_config: Any = None
     _is_isolated = False
     _loaded_model: acfl.Parameters | None = None
+
+    def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
+        self._last_config = config
+        loss, example_count, _ = self._run_evaluation(parameters, config)
+        return float(loss) if example_count > 0 else None
+
+    def compute_metrics(
+        self, parameters: acfl.Parameters, config: Any, names: Collection[str]
+    ) -> acfl.Metrics:
+        """Return the metrics of an evaluation that the task declares. Flower's are means."""
+        _, count, means = self._run_evaluation(parameters, config)
+        return {name: (float(means[name]) * count, count) for name in names if name in means}
+
+    @abstractmethod
+    def _run_evaluation(self, parameters: acfl.Parameters, config: Any) -> tuple[float, int, Any]:
+        """Return the loss, the number of examples and the metrics."""
 
     def load_model(self, parameters: acfl.Parameters) -> None:
         config = {} if self._last_config is None else self._last_config
@@ -174,12 +190,11 @@ class FlowerLearner(_FlowerAdapter):
             raise ValueError(f"fit returned {len(arrays)} arrays, expected {len(parameters)}")
         return _convert_to_parameters(arrays), example_count
 
-    def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
-        self._last_config = config
-        loss, example_count, _ = self._numpy_client.evaluate(
+    def _run_evaluation(self, parameters: acfl.Parameters, config: Any) -> tuple[float, int, Any]:
+        loss, example_count, metrics = self._numpy_client.evaluate(
             _convert_to_arrays(parameters), copy.deepcopy(config)
         )
-        return float(loss) if example_count > 0 else None
+        return loss, example_count, metrics
 
 
 def _adapt_client(client: Any) -> Any:
@@ -255,18 +270,17 @@ class ClientAppLearner(_FlowerAdapter):
             raise ValueError(f"the train reply has {len(records)} ArrayRecords, expected 1")
         return _convert_record(records[0]), int(_get_metric(content, self._count_metric))
 
-    def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
-        self._last_config = config
+    def _run_evaluation(self, parameters: acfl.Parameters, config: Any) -> tuple[float, int, Any]:
         try:
             content = self._send_message("evaluate", parameters, config)
         except ValueError as error:
             # ClientApp has no public list of its functions.
             if str(error).startswith("No evaluate function registered"):
-                return None
+                return 0.0, 0, {}
             raise
-        if _get_metric(content, self._count_metric) == 0:
-            return None
-        return _get_metric(content, self._loss_metric)
+        if (example_count := int(_get_metric(content, self._count_metric))) == 0:
+            return 0.0, 0, {}
+        return _get_metric(content, self._loss_metric), example_count, _merge_metrics(content)
 
     def _send_message(self, message_type: str, parameters: acfl.Parameters, config: Any) -> Any:
         """Call the app, and return the RecordDict of its reply."""
@@ -313,11 +327,14 @@ def _prepare_torch_optimizers() -> AbstractContextManager[None]:
     return observe_steps("before", prepare_optimizer)
 
 
-def _get_metric(content: Any, name: str) -> float:
-    metrics = {
+def _merge_metrics(content: Any) -> dict[str, Any]:
+    return {
         key: value for record in content.metric_records.values() for key, value in record.items()
     }
-    if name not in metrics:
+
+
+def _get_metric(content: Any, name: str) -> float:
+    if name not in (metrics := _merge_metrics(content)):
         raise ValueError(f"the reply has the metrics {sorted(metrics)}, expected {name!r}")
     return float(metrics[name])
 

@@ -4,7 +4,7 @@ import hashlib
 import logging
 import math
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, contextmanager
 from itertools import chain
 from numbers import Real
 from typing import Any
@@ -38,7 +38,10 @@ from acfl._torch_statistics import (
     update_spectral_norms,
 )
 
-__all__ = ["LossFunction", "TorchLearner", "encode_task", "prepare_optimizer"]
+__all__ = ["LossFunction", "MetricsFunction", "TorchLearner", "encode_task", "prepare_optimizer"]
+
+MetricsFunction = Callable[[Any, Any], Mapping[str, torch.Tensor]]
+"""Maps (module, batch) to one value per example for each metric, without padding."""
 
 _logger = logging.getLogger("acfl")
 
@@ -123,6 +126,7 @@ class TorchLearner(acfl.Learner):
         epoch_count: Used unless the task's client_config has the key "epoch_count".
         create_optimizer: Called as create_optimizer(parameters, lr=learning_rate) in each training.
             Its result goes through prepare_optimizer.
+        metrics_function: Returns the task's metrics of a held-out batch, one value per example.
     """
 
     _estimates_statistics = True
@@ -137,6 +141,7 @@ class TorchLearner(acfl.Learner):
         learning_rate: float = 0.1,
         epoch_count: int = 1,
         create_optimizer: Callable[..., torch.optim.Optimizer] = torch.optim.SGD,
+        metrics_function: MetricsFunction | None = None,
     ) -> None:
         if isinstance(training_batches, Iterator) or isinstance(held_out_batches, Iterator):
             raise TypeError("batches must be iterable repeatedly; pass a list, not an iterator")
@@ -146,6 +151,7 @@ class TorchLearner(acfl.Learner):
         self._held_out_batches = held_out_batches
         self._default_config = {"learning_rate": learning_rate, "epoch_count": epoch_count}
         self._create_optimizer = create_optimizer
+        self._metrics_function = metrics_function
 
     @disable_autocast_cache()
     def compute_fingerprint(self, reference: acfl.Reference, config: Any) -> str | None:
@@ -212,20 +218,38 @@ class TorchLearner(acfl.Learner):
     def evaluate_all_data(self, parameters: acfl.Parameters, config: Any) -> float | None:
         return self._compute_mean_loss(parameters, self._training_batches, self._held_out_batches)
 
-    @disable_autocast_cache()
+    def compute_metrics(
+        self, parameters: acfl.Parameters, config: Any, names: Collection[str]
+    ) -> acfl.Metrics:
+        metrics: dict[str, tuple[float, int]] = {}
+        if self._metrics_function is None:
+            return metrics
+        with self._use_model(parameters):
+            for batch in self._held_out_batches:
+                for name, values in self._metrics_function(self._module, batch).items():
+                    total, count = metrics.get(name, (0.0, 0))
+                    metrics[name] = total + values.float().sum().item(), count + values.numel()
+        return metrics
+
     def _compute_mean_loss(
         self, parameters: acfl.Parameters, *datasets: Iterable[Any]
     ) -> float | None:
         total_loss, total_count = 0.0, 0
-        with torch.no_grad(), torch.random.fork_rng(devices=[]):
-            # Every model gets the same shuffling and random masks, so losses are comparable.
-            torch.default_generator.manual_seed(0)
-            self.load_model(parameters)
+        with self._use_model(parameters):
             batches = chain(*datasets)
             for losses, example_count in compute_losses(self._module, self._loss_function, batches):
                 total_loss += losses.float().sum().item()
                 total_count += example_count
         return total_loss / total_count if total_count else None
+
+    @contextmanager
+    def _use_model(self, parameters: acfl.Parameters) -> Iterator[None]:
+        """Load parameters for an evaluation."""
+        with disable_autocast_cache(), torch.no_grad(), torch.random.fork_rng(devices=[]):
+            # Every model gets the same shuffling and random masks, so losses are comparable.
+            torch.default_generator.manual_seed(0)
+            self.load_model(parameters)
+            yield
 
     @disable_autocast_cache()
     def load_model(self, parameters: acfl.Parameters) -> None:
