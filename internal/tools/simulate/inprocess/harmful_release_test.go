@@ -8,6 +8,9 @@ import (
 	"github.com/acfl/acfl/internal/tools/simulate"
 )
 
+// minOfferErrorRise is the excess over the devices' error that makes an offer harmful.
+const minOfferErrorRise = 0.2
+
 // Each case makes the cluster offer a harmful model to a trained community, whose devices must keep their own.
 func TestDevicesKeepTheirModelWhateverIsOffered(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -26,14 +29,18 @@ func TestDevicesKeepTheirModelWhateverIsOffered(t *testing.T) {
 			formerError := f.measureError(honest)
 			test.causeHarm(f, honest)
 
-			device := honest.devices[0]
-			offer := require.Value(f.backend.CheckIn(t.Context(), simulate.CheckIn{Client: device.Client, Signature: device.Signature})).Parameters
-			offerError := honest.measureDistance(offer)
-			require.True(t, offerError > formerError+0.2, "the offer has the error %.2f, expected a rise from %.2f", offerError, formerError)
+			offerError := f.measureOfferError(honest)
+			require.True(t, offerError > formerError+minOfferErrorRise, "the offer has the error %.2f, expected a rise from %.2f", offerError, formerError)
 			actualError := f.measureError(honest)
 			require.True(t, actualError < formerError+0.05, "the deployed error rose from %.2f to %.2f", formerError, actualError)
 		})
 	}
+}
+
+func (f *fleet) measureOfferError(community *fleetCommunity) float64 {
+	device := community.devices[0]
+	request := simulate.CheckIn{Client: device.Client, Signature: device.Signature}
+	return community.measureDistance(require.Value(f.backend.CheckIn(f.t.Context(), request)).Parameters)
 }
 
 // addImpostors returns devices with the signatures of honest, which train and report for another optimum.
@@ -51,8 +58,13 @@ func passBadCandidates(f *fleet, honest *fleetCommunity) {
 	f.runRounds(30, 1, f.addImpostors(honest, 12, 12))
 }
 
+// The offer's error oscillates between rounds, so after 40 of them the impostors continue until the offer is harmful.
 func sendBiasedDeltas(f *fleet, honest *fleetCommunity) {
-	f.runRounds(26, 1, honest, f.addImpostors(honest, 8, 0))
+	harmfulError, impostors := f.measureError(honest)+minOfferErrorRise, f.addImpostors(honest, 8, 0)
+	f.runRounds(40, 1, honest, impostors)
+	for extraCount := 0; extraCount < 40 && f.measureOfferError(honest) <= harmfulError; extraCount++ {
+		f.runRounds(1, 1, honest, impostors)
+	}
 }
 
 func moveToPausedGroup(f *fleet, honest *fleetCommunity) {
