@@ -44,8 +44,9 @@ func (u *uploadProgress) sendRemainder(put request, send func(request) error) er
 }
 
 // refusesResumption reports whether reply is that of a node of release 0.3, or of a gateway that permits only the PUT.
+// A node answers invalid_request if a gateway has removed the offset.
 func refusesResumption(reply *statusError) bool {
 	_, isProblem := errors.AsType[*api.Problem](reply)
-	return reply.status == http.StatusMethodNotAllowed ||
+	return reply.status == http.StatusMethodNotAllowed || HasCode(reply, api.CodeInvalidRequest) ||
 		!isProblem && reply.status != http.StatusUnauthorized && classifyFailure(reply).isPermanent
 }

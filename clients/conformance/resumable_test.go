@@ -95,7 +95,7 @@ func checkRefusedResumption(_ *testing.T, d *device) {
 	}
 	for index, f := range []fault{
 		mismatch, echoOffset, addHeader(api.HeaderUploadOffset, "-1", mismatch), addHeader(api.HeaderUploadOffset, strconv.Itoa(1<<40), mismatch),
-		sendProblem(api.CodeMethodNotAllowed), sendText(http.StatusMethodNotAllowed, ""),
+		replaceRequestHeader(api.HeaderUploadOffset, ""), sendProblem(api.CodeMethodNotAllowed), sendText(http.StatusMethodNotAllowed, ""),
 		sendText(http.StatusForbidden, "<html>Blocked</html>"), sendText(http.StatusUnsupportedMediaType, ""),
 	} {
 		d.injectFaults(kindUpload, closeConnection, f)

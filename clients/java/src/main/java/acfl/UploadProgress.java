@@ -34,9 +34,11 @@ final class UploadProgress {
   /** Reports whether the refusal of request asks for an earlier offset, and then selects that. */
   boolean rewindOffset(Request request, Problem problem, long heldBytes) {
     int status = problem.status();
-    // A node of release 0.3, or a gateway, can permit only the PUT.
+    // A node of release 0.3, or a gateway, can permit only the PUT. A gateway can also remove the
+    // offset, which makes the request invalid.
     boolean isUnsupported =
         status == 405
+            || problem.code().equals("invalid_request")
             || (problem.code().isEmpty() && status < 500 && status != 408 && status != 429);
     if (request.bodyOffset() == 0 || !(isUnsupported || problem.code().equals("offset_mismatch"))) {
       return false;
