@@ -28,7 +28,7 @@ func (d *device) measureRounds(roundCount, tokenCount int) {
 	if d.cluster.task.ParameterCount >= 500_000 {
 		d.encoding = api.EncodingPacked
 	}
-	admin := d.createOwnTask()
+	admin := d.cluster.admin
 	d.changeSettings(admin, `{"grouping":{"min_release_clients":1}}`)
 	for index := range roundCount {
 		d.sendCommand(fmt.Sprint("measure ", tokenCount))
@@ -38,6 +38,7 @@ func (d *device) measureRounds(roundCount, tokenCount int) {
 		var total, needed, heldOut time.Duration
 		_, err := fmt.Sscanf(reply, "measured %d %s %d %d %d", &sequence, &source, &total, &needed, &heldOut)
 		require.True(d.t, err == nil && sequence == index+1, "the reply is %q, expected sequence %d", reply, index+1)
+		d.cluster.receiptCount.Add(1)
 		d.t.Logf("round %d deploys %s: needed passes %.0f ms, held-out passes %.0f ms, library %.0f ms, ratio %.2f", sequence, source,
 			1000*needed.Seconds(), 1000*heldOut.Seconds(), 1000*(total-needed-heldOut).Seconds(), total.Seconds()/needed.Seconds())
 		require.Value(admin.Flush(d.t.Context(), api.FlushRequest{}))
@@ -55,7 +56,7 @@ func TestJavaHeap(t *testing.T) {
 	command := replaceJVMOptions(buildJavaDriver(t), "-Xmx96m", "-XX:+UseG1GC")
 	d := newDevice(t, startCluster(t, clustertest.BuildExecutable(t), 1, largeRowCount), command)
 	d.measureRounds(3, 2)
-	d.requireDownload(api.FormatTaskURL("", d.taskName)+api.ModelsPath, true)
+	d.requireDownload(api.ModelsPath, true)
 }
 
 // TestRoundCost measures the rounds of a phone that is in no sample.
