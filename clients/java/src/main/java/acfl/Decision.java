@@ -55,7 +55,7 @@ final class Decision {
   private void addCandidate(ModelSource source, Model model, String entry) throws IOException {
     for (Candidate other : candidates.values()) {
       // The cluster names a head only if it differs from the offer.
-      if ((model.isDecoded() || other.model.isDecoded()) && other.model.hasEqualValues(model)) {
+      if ((model.isStored() || other.model.isStored()) && other.model.hasEqualValues(model)) {
         model = other.model;
         break;
       }

@@ -41,7 +41,7 @@ final class Model {
   Model parseCopy(TensorFile file) throws InvalidDataException {
     Map<String, Values> copy = new LinkedHashMap<>();
     for (Map.Entry<String, Values> tensor : tensors.entrySet()) {
-      copy.put(tensor.getKey(), file.getValues(tensor.getKey(), tensor.getValue().length()));
+      copy.put(tensor.getKey(), file.getValues(tensor.getKey(), tensor.getValue().getLength()));
     }
     return new Model(copy);
   }
@@ -55,16 +55,16 @@ final class Model {
   /** Returns this model, and throws if a value is not finite. */
   Model validateValues() throws InvalidDataException {
     for (Map.Entry<String, Values> tensor : tensors.entrySet()) {
-      tensor.getValue().copyFiniteElements(tensor.getKey());
+      tensor.getValue().getFiniteElements(tensor.getKey());
     }
     return this;
   }
 
-  boolean isDecoded() {
-    return tensors.values().stream().allMatch(values -> values.stored() != null);
+  boolean isStored() {
+    return tensors.values().stream().allMatch(Values::isStored);
   }
 
-  /** One of the two models must be decoded, or the heap holds two copies. */
+  /** One of the two models must be stored, or the heap holds two copies. */
   boolean hasEqualValues(Model other) {
     return tensors.keySet().equals(other.tensors.keySet())
         && tensors.keySet().stream()
@@ -75,7 +75,7 @@ final class Model {
   void writeBody(TensorFileBuilder builder, StoredFile.Writer writer) {
     long offset = 0;
     for (Map.Entry<String, Values> tensor : tensors.entrySet()) {
-      long length = tensor.getValue().length();
+      long length = tensor.getValue().getLength();
       long end = offset + Float.BYTES * length;
       builder.declareTensor(
           tensor.getKey(), "F32", TensorFileBuilder.createVectorShape(length), offset, end);

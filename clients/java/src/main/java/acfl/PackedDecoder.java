@@ -35,7 +35,7 @@ final class PackedDecoder {
         length,
         output -> {
           if (baseOffset != null) {
-            baseOffset.decoder().accept(output);
+            baseOffset.fillArray(output);
             for (int begin = 0; begin < length; begin += blockLength) {
               if (addsBase.get(begin / blockLength) == 0) {
                 Arrays.fill(output, begin, Math.min(begin + blockLength, length), 0);

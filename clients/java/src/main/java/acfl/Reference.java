@@ -40,7 +40,7 @@ public final class Reference {
   void validateValues() throws InvalidDataException {
     model.validateValues();
     for (Map.Entry<String, Sketch> entry : sketches.entrySet()) {
-      entry.getValue().weights.copyFiniteElements(WEIGHT_PREFIX + entry.getKey());
+      entry.getValue().weights.getFiniteElements(WEIGHT_PREFIX + entry.getKey());
       for (CharBuffer buckets = entry.getValue().buckets.duplicate(); buckets.hasRemaining(); ) {
         int bucket = buckets.get();
         if (bucket >= task.signatureSize()) {

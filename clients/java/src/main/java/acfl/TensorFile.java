@@ -47,7 +47,7 @@ record TensorFile(JsonObject header, ByteBuffer data) {
   }
 
   float[] decodeFloats(String name, int length) throws InvalidDataException {
-    return getValues(name, length).copyFiniteElements(name);
+    return getValues(name, length).getFiniteElements(name);
   }
 
   /** Validates the tensor's layout, but not its elements. */

@@ -68,7 +68,7 @@ public record Update(
     Model before = schema.isStatistic() ? assignment.trainingModel : startModel;
     Values values = before.getValues(schema.name());
     Arguments.checkArgument(
-        values != null && values.length() == after.length,
+        values != null && values.getLength() == after.length,
         "start tensor %s is missing, or does not have %d elements", schema.name(), after.length);
     float[] delta = values.copyElements();
     for (int index = 0; index < delta.length; index++) {
