@@ -52,6 +52,7 @@ def test_deferred_round_loads_deployed_model(cluster, node_url, app, create_lear
         tensor.data.zero_()
     result = acfl.run_round(client, create_learner())
     assert (result.receipt, result.deferral, result.best_source) == (None, "interval", "incumbent")
+    assert math.isnan(result.losses["served"])
     np.testing.assert_equal(app.get_parameters({}), expected)
 
 

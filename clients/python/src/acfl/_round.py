@@ -30,6 +30,11 @@ _Result = TypeVar("_Result")
 _logger = logging.getLogger("acfl")
 
 
+class _Losses(dict[ModelSource, float]):
+    def __missing__(self, source: ModelSource) -> float:
+        return math.nan
+
+
 @dataclass(frozen=True)
 class RoundResult:
     """The outcome of run_round.
@@ -40,7 +45,8 @@ class RoundResult:
         receipt: The acknowledgment, or None if the client was deferred or has no data.
         losses: The held-out loss of the "served" model, of that model "fine_tuned" on the device,
             of the initial model trained on "local" data alone, and of the device rule's choice.
-            Empty without training or held-out data. "local" is NaN unless the round is sampled.
+            Empty without training or held-out data. Only a sampled round has "local". Indexing
+            with an absent source gives NaN.
         best_source: The model to deploy: one of the first three, the "head" of the client's group,
             the "incumbent", which an earlier round deployed, or the "initial" model.
         parameters: The tensors of that model.
@@ -96,7 +102,7 @@ class _Round:
         self._report = report
         self._local_names = _get_local_names(client.cluster.get_task(), local_tensors)
         self._receipt: Receipt | None = None
-        self._losses: dict[ModelSource, float] = {}
+        self._losses = _Losses()
         # The model whose local tensors replace the stored ones.
         self._stored_model: Parameters | None = None
 
@@ -267,9 +273,7 @@ class _Round:
     ) -> None:
         """Add the fine-tuned or the local model, if it beats the choice on held-out data."""
         models = [Deployment("fine_tuned", assignment._head_entry or assignment.entry, trained)]
-        if assignment.skips_local:
-            self._losses["local"] = math.nan
-        else:
+        if not assignment.skips_local:
             with self._report.enter_step("training"), self._learner.isolate_training():
                 models.append(Deployment("local", "", self._train_model(self._initial_model)[0]))
         choice = selection.select_candidate()
