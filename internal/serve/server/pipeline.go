@@ -234,7 +234,7 @@ func (s *Server) writeProblem(r route, e *exchange, err error) {
 		panic(http.ErrAbortHandler)
 	}
 	s.metrics.problems.WithLabelValues(string(problem.Code)).Inc()
-	s.options.Logger.LogAttrs(e.ctx, slog.LevelDebug, "request refused", slog.String("route", r.name), slog.Any("error", err))
+	s.options.Logger.LogAttrs(e.ctx, slog.LevelDebug, "request refused", slog.String("route", r.name), slog.String("code", string(problem.Code)))
 	switch problem.Status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		e.Header().Set("Retry-After", strconv.Itoa(s.retryDelay.drawSeconds(problem.Code == api.CodeOverloaded)))
