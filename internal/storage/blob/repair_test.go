@@ -205,6 +205,14 @@ func TestWrittenCodesCoverEveryPossibleWrite(t *testing.T) {
 	}
 }
 
+// After a change of the voters, the shard that a write counted on a node can differ from its present one.
+func TestNodeWhoseShardIsOnAPeerRepairsForTheMargin(t *testing.T) {
+	peers := map[int][]uint64{1: {1}, 2: {2}, 3: {3}, 4: {4}, 5: {5}}
+	h := holders{8, map[int][]uint64{3: {1, 2, 3, 4, 5}}, map[int]map[int][]uint64{3: peers}}
+	require.True(t, slices.Equal(h.listWrittenCodes(8, 8), []int{3}), "a distinct shard does not replace the lost one")
+	require.True(t, h.listWrittenCodes(8, 5) == nil, "the shard of node 5 replaces the lost one")
+}
+
 func putFragment(t *testing.T, store *Store, data []byte, dataShardCount, shardIndex int) {
 	encoded := require.Value(encodeChunks(purposeWrite, 1, newChunks(data), dataShardCount, map[uint64]int{0: shardIndex}))
 	require.Value(store.handleStore(t.Context(), 0, slices.Concat(encoded.requests[0]...)))

@@ -7,11 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -92,5 +95,30 @@ func TestDeletionOfLargeRecordsCopiesFewOthers(t *testing.T) {
 		if writtenBytes, compactedBytes := deleteInRandomOrder(t, 0, minAlignedBytes); compactedBytes > writtenBytes/(maxSparseFactor-1) {
 			t.Errorf("compaction copied %.0f of %.0f bytes", compactedBytes, writtenBytes)
 		}
+	})
+}
+
+func TestUnreadableRecordSurvivesTheDeletionOfOneInItsBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFailing atomic.Bool
+		fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		directory := t.TempDir()
+		s := require.Value(Open(Options{FS: fileSystem, Directory: directory}))
+		defer s.Close()
+		live, deleted := makeRecord(0, 2), makeRecord(1, 1)
+		putRecords(t, s, live, deleted)
+		isFailing.Store(true)
+		s.Collect(1, nil)
+		time.Sleep(purgeTime)
+		isFailing.Store(false)
+		time.Sleep(purgeTime)
+		expectRecords(t, s, live)
+		content, _ := readDirectory(t, directory)
+		require.True(t, !bytes.Contains(content, deleted.Body), "the deleted record is on the disk")
 	})
 }
