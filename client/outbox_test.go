@@ -1,8 +1,10 @@
 package client
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
+	"path"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -178,5 +180,24 @@ func TestCheckInWithEmptyOutboxSucceedsOnFullDisk(t *testing.T) {
 		setVersion(8)
 		_, err := device.CheckIn(h.Context(), nil)
 		require.ErrorContains(h, err, "below version 9")
+	})
+}
+
+func TestRoundReportsFailureOfStore(t *testing.T) {
+	runWithHarness(t, Options{}, func(h *harness) {
+		var report api.MetricsReport
+		h.setFault("/v1/clients/", -1, func(w http.ResponseWriter, r *http.Request) error {
+			if path.Base(r.URL.Path) == "metrics" {
+				return json.NewDecoder(r.Body).Decode(&report)
+			}
+			w.Header().Set(api.HeaderMetricsTicket, "sampled")
+			return h.serve(w, r)
+		})
+		_, err := h.newClient(fullDiskStore{FileStore{filepath.Join(h.TempDir(), "state.json")}}).RunRound(h.Context(), Trainer{
+			ComputeGradient: func(reference Parameters) (Parameters, error) { return reference, nil },
+			Train:           func(Parameters, json.RawMessage) (int, error) { return 1, nil },
+		})
+		require.ErrorIs(h, err, syscall.ENOSPC)
+		require.True(h, report.Ticket == "sampled" && report.Failure == api.FailureStorage, "the report is %+v", report)
 	})
 }
