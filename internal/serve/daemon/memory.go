@@ -11,7 +11,7 @@ import (
 const runtimeMemoryShare = 0.8
 
 // executableBytes covers the resident pages that the runtime does not count.
-const executableBytes = 96 << 20
+const executableBytes = 128 << 20
 
 var readMemoryLimit = memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)
 
