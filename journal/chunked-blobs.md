@@ -25,15 +25,16 @@ If each reads `k` fragments for itself, the eight survivors send 220 GB. If one 
 
 ## Measurements
 
-`benchmarks/disk/run`, 12 local nodes on 10 cores of a shared machine, one run each. Sizes are MB on the largest node. The reserve is that for blobs under load, without the ledger's.
+`benchmarks/disk/run`, 12 local nodes on 10 cores of a shared machine, one run each. Sizes are MB on the largest node. The reserve is that under load, the ledger's included. It stops growing once an epoch is full.
 
 | Groups × parameters | `G M` | Aged blobs | After the load | Reserve | Rebuild of 4 nodes under load | Memory setting | Peak memory |
 |---|---|---|---|---|---|---|---|
-| 64 × 1.4 million | 358 | 290 | 355 | 830 | 11 s | 805 | 799 |
+| 64 × 1.4 million | 358 | 290 | 355 | 1,279 | 11 s | 805 | 799 |
+| 144 × 1.4 million | 806 | 626 | 765 | 1,606 | 25 s | 1,074 | 1,089 |
 | 16 × 6.4 million | 409 | 352 | 445 | not comparable | 18 s | 2,147 | 2,199 |
 
-The second run preceded the bounded epochs, and showed that the runtime's limit omits the executable. The limit is now 96 MiB lower.
-Its four nodes regained about 450 MB each while all nodes fetched 3.6 GB, ordinary reads included; reading separately would have taken 11 GB.
+Aged blobs take 0.78 to 0.86 `G M`, against 9 to 12 with 0.3.1. The runs showed that the runtime's limit omits the executable, so it is now 128 MiB lower.
+The last run preceded the bounded epochs. Its four nodes regained about 450 MB each while all nodes fetched 3.6 GB, ordinary reads included; reading separately would have taken 11 GB.
 At the same 200 MB/s, 55 GB take under 5 minutes. That size was not run on one machine.
 
 An upgrade of 8 × 1.4 million, aged by 0.3.1, took 9 s until all nodes were ready. The blobs went from 401 MB through 459 to 119 within 25 s.
@@ -51,3 +52,4 @@ no margin before a change of the voters, pruning the code that has the margin, a
 - 0.3.1 asked for a majority of peers before a restarted node trusted their codes. With 7 of 12 up, that stores every vector whole. Six peers already intersect every write.
 - Converting the old blobs to chunks in the migration would have needed their space twice, and changed every model's URL. Only archived checkpoints are written again, to regain their first digests.
 - The smallest memory setting was 256 MiB. At 400 MiB, 160 groups of 1.4 million took 520 to 590 MB a node and collected garbage 13 times a second, because the caches' shares ignore a node's fixed memory. The minimum is now 768 MiB.
+  One node with 64 groups of 6.4 million still exceeded that by a third, so the shares now leave out the first 512 MiB.

@@ -3,8 +3,8 @@ package capacity
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -29,17 +29,17 @@ func (m *Monitor) collectByPeers(ctx context.Context) {
 	view := m.Ledger.GetView()
 	peers := slices.Concat(view.Control.Voters, m.ConfiguredPeers)
 	slices.Sort(peers)
+	peers = slices.DeleteFunc(slices.Compact(peers), func(peer uint64) bool { return !m.Transport.IsReachable(peer) })
+	// A live set can take a megabyte, so one suffices. The random order keeps an outdated or slow peer from being the only source.
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	ctx, cancel := context.WithTimeout(ctx, pollInterval)
 	defer cancel()
-	var calls sync.WaitGroup
-	for _, peer := range slices.Compact(peers) {
-		calls.Go(func() {
-			if live, err := m.fetchLiveSet(ctx, peer, view.GetSettledStamp()); err == nil && live.SettledStamp > 0 {
-				m.Catalog.CollectGarbage(live)
-			}
-		})
+	for _, peer := range peers {
+		if live, err := m.fetchLiveSet(ctx, peer, view.GetSettledStamp()); err == nil && live.SettledStamp > 0 {
+			m.Catalog.CollectGarbage(live)
+			return
+		}
 	}
-	calls.Wait()
 }
 
 func (m *Monitor) fetchLiveSet(ctx context.Context, peer, settledStamp uint64) (catalog.LiveSet, error) {

@@ -102,8 +102,12 @@ func (o *Options) setDefaults() {
 }
 
 // getMemoryShareBytes is the limit of each of a node's four large users of memory: whole vectors, encoded models,
-// payloads, and an epoch's sums and steps. The remaining third is for requests, the ledger and the garbage collector.
-func (o *Options) getMemoryShareBytes() int64 { return o.MemoryBytes / 6 }
+// payloads, and an epoch's sums and steps. The remaining third is for requests and the garbage collector.
+func (o *Options) getMemoryShareBytes() int64 {
+	// The executable and the ledger take this much whatever the models are.
+	const fixedBytes = 512 << 20
+	return max(o.MemoryBytes-fixedBytes, o.MemoryBytes/3) / 6
+}
 
 func (o *Options) getPath(subdirectory string) string {
 	return o.FS.PathJoin(o.DataDirectory, subdirectory)
