@@ -6,4 +6,4 @@ Local runs of `scripts/measure-load` hold about a thirtieth of that: the full st
 1. Does an aged task of that size fit on disks of 24 GB, and its caches in the memory setting?
 2. Which resource binds first at that rate, with 12 nodes and with 8: the links, the processors or the disks?
 
-The smallest cluster that answers them has the target's 12 nodes of 8 cores, and 4 load machines of 8 cores.
+The smallest cluster that answers them has the target's 12 nodes of 8 cores, and 6 load machines of 8 cores, whose links each carry a sixth of the 1.5 GB/s of the phones.
