@@ -135,7 +135,8 @@ func identifyVector(vector engine.Vector) []byte {
 	switch vector := vector.(type) {
 	case engine.Values: // Only the initial model of a decoded state has no blob.
 	case engine.Point:
-		digest = blob.ComputeDigest(fmt.Appendf(nil, "point %x %x %g", identifyVector(vector.From), identifyVector(vector.To), vector.Fraction))
+		// Release 0.3.1 served exact points, under names with the prefix "point".
+		digest = blob.ComputeDigest(fmt.Appendf(nil, "rounded point %x %x %g", identifyVector(vector.From), identifyVector(vector.To), vector.Fraction))
 	default:
 		return vector.(blobVector).getIdentity()
 	}

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -50,4 +52,11 @@ func TestPackedETagDiffersFromThatOfEarlierReleases(t *testing.T) {
 	if etag := (bodyKey{name: name}).formatETag(); etag == fmt.Sprintf("%q", name) {
 		t.Errorf("the ETag %s has no body version", etag)
 	}
+}
+
+// Release 0.3.1 did not round a trial's point, and a trial stays open through an upgrade.
+func TestPointHasAnotherNameThanInEarlierReleases(t *testing.T) {
+	point := engine.Point{From: engine.Values{0}, To: engine.Values{1}, Fraction: 0.5}
+	earlier := sha256.Sum256(fmt.Appendf(nil, "point %x %x 0.5", identifyVector(point.From), identifyVector(point.To)))
+	require.True(t, !bytes.Equal(identifyVector(point), earlier[:]), "the point has the digest of release 0.3.1")
 }
