@@ -76,7 +76,7 @@ type Task struct {
 	signatureScales []float32
 	digest          [sha256.Size]byte
 	getSketch       func() (buckets []uint32, weights []float32)
-	getSampleTerms  func() [][]sketchTerm
+	getSampleTerms  func() [][]tensor.SketchTerm
 	getStepFactors  func() [][]float64
 }
 

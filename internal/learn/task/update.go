@@ -33,6 +33,7 @@ type deltaView interface {
 	Measure() tensor.Norms
 	VisitValues(visit func(offset int, values []float32))
 	AddTo(sum []float32, coefficient float32)
+	AddToSketch(sketch []float32, terms []tensor.SketchTerm)
 }
 
 // VisitValues calls visit for decoded runs of the delta, outside which it is zero. It leaves out the running statistics.

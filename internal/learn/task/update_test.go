@@ -51,7 +51,7 @@ func TestSketchOfUpdateEqualsSignatureOfItsSampledValues(t *testing.T) {
 	sampled := make([]float32, task.ParameterCount)
 	for _, trainable := range task.trainable {
 		for index := trainable.begin; index < trainable.end; index++ {
-			if (index-trainable.begin)%sampleStride < sampleLength {
+			if (index-trainable.begin)%512 < 128 {
 				sampled[index] = task.InitialParameters[index]
 			}
 		}

@@ -127,11 +127,11 @@ func (v *Floats) readChunk(buffer *[chunkLength]float32, offset int) []float32 {
 	return chunk
 }
 
-// PrefetchRange starts to load length values from index offset on, if the tensor has them.
-func (v *Floats) PrefetchRange(offset, length int) {
+// prefetchRange starts to load length values from index offset on, if the tensor has them.
+func (v *Floats) prefetchRange(offset, length int) {
 	if offset+length <= v.length {
 		size := len(v.Data) / v.length
-		Prefetch(v.Data[size*offset:][:size*length])
+		prefetch(v.Data[size*offset:][:size*length])
 	}
 }
 

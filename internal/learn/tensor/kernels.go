@@ -115,8 +115,8 @@ func AxpyWide(alpha float64, x, y []float32) {
 	}
 }
 
-// Prefetch starts to load x into the CPU's cache. The CPU cannot predict the rows that a sparse delta touches.
-func Prefetch[Element any](x []Element) {
+// prefetch starts to load x into the CPU's cache. The CPU cannot predict the rows that a sparse delta touches.
+func prefetch[Element any](x []Element) {
 	prefetchBytes(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(x))), len(x)*int(unsafe.Sizeof(x[0]))))
 }
 

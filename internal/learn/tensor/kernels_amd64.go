@@ -4,7 +4,7 @@ package tensor
 
 import "golang.org/x/sys/cpu"
 
-const laneCount = 8
+const laneCount, integerLaneCount = 8, 16
 
 // Every CPU with AVX2 and FMA also has F16C: the three are part of x86-64-v3.
 var hasAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasFMA
@@ -199,6 +199,33 @@ func addBlocks(sum, squares []float32, batch *blockBatch, coefficient float32) {
 	addBlocksAVX2(&sum[0], &squares[0], &batch.integers[0], &batch.scales[0], &batch.indexes[0],
 		len(batch.scales), batch.blockLength, batch.stride, coefficient)
 }
+
+func findMaxMagnitude(integers []int8) int {
+	if countVectorized(len(integers)) < integerLaneCount {
+		return findMaxMagnitudePortable(integers)
+	}
+	return findMaxMagnitudeAVX2(&integers[0], len(integers))
+}
+
+func subtractIntegers(differences, a, b []int8, factor, baseFactor int) (maxMagnitude, excess int) {
+	n := countVectorized(len(a)) &^ (integerLaneCount - 1)
+	maxMagnitude, excess = subtractIntegersPortable(differences[n:len(a)], a[n:], b[n:len(a)], factor, baseFactor)
+	if n == 0 {
+		return maxMagnitude, excess
+	}
+	prefixMagnitude, prefixExcess := subtractIntegersAVX2(&differences[0], &a[0], &b[0], n, factor, baseFactor)
+	return max(maxMagnitude, int(prefixMagnitude)), excess + int(prefixExcess)
+}
+
+// findMaxMagnitudeAVX2 takes any count of at least integerLaneCount.
+//
+//go:noescape
+func findMaxMagnitudeAVX2(integers *int8, count int) int
+
+// subtractIntegersAVX2 takes a positive multiple of integerLaneCount.
+//
+//go:noescape
+func subtractIntegersAVX2(differences, a, b *int8, count, factor, baseFactor int) (maxMagnitude, excess int32)
 
 //go:noescape
 func addProductTileAVX2(sum, left, right *float32, rowStride, innerStride, columnCount, innerCount, tileColumnCount int)

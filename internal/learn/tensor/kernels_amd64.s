@@ -566,3 +566,68 @@ next:
 	JNZ    block
 	VZEROUPPER
 	RET
+
+// func findMaxMagnitudeAVX2(integers *int8, count int) int
+TEXT ·findMaxMagnitudeAVX2(SB), NOSPLIT, $0-24
+	MOVQ   integers+0(FP), SI
+	MOVQ   count+8(FP), CX
+	LEAQ   -16(SI)(CX*1), BX
+	VPABSB (BX), X0
+
+loop:
+	VPABSB      (SI), X1
+	VPMAXUB     X1, X0, X0
+	ADDQ        $16, SI
+	CMPQ        SI, BX
+	JLT         loop
+	VPMOVZXBD   X0, Y1
+	VPSRLDQ     $8, X0, X0
+	VPMOVZXBD   X0, Y0
+	VPMAXUD     Y1, Y0, Y0
+	FOLD(VPMAXUD, Y0, X0)
+	VMOVD       X0, AX
+	MOVQ        AX, ret+16(FP)
+	VZEROUPPER
+	RET
+
+// func subtractIntegersAVX2(differences, a, b *int8, count, factor, baseFactor int) (maxMagnitude, excess int32)
+TEXT ·subtractIntegersAVX2(SB), NOSPLIT, $0-56
+	MOVQ         differences+0(FP), DI
+	MOVQ         a+8(FP), SI
+	MOVQ         b+16(FP), DX
+	MOVQ         count+24(FP), CX
+	VMOVQ        factor+32(FP), X6
+	VMOVQ        baseFactor+40(FP), X7
+	VPBROADCASTW X6, Y6
+	VPBROADCASTW X7, Y7
+	VPXOR        Y0, Y0, Y0
+	VPXOR        Y5, Y5, Y5
+	XORQ         AX, AX
+
+loop:
+	VPMOVSXBW    (SI)(AX*1), Y1
+	VPMOVSXBW    (DX)(AX*1), Y2
+	VPMULLW      Y6, Y1, Y3
+	VPMULLW      Y7, Y2, Y2
+	VPSUBW       Y2, Y3, Y3
+	VPMADDWD     Y1, Y1, Y1
+	VPMADDWD     Y3, Y3, Y2
+	VPSUBD       Y1, Y2, Y2
+	VPADDD       Y2, Y5, Y5
+	VPABSW       Y3, Y2
+	VPMAXUW      Y2, Y0, Y0
+	VEXTRACTI128 $1, Y3, X2
+	VPACKSSWB    X2, X3, X3
+	VMOVDQU      X3, (DI)(AX*1)
+	ADDQ         $16, AX
+	CMPQ         AX, CX
+	JLT          loop
+	VPSLLD       $16, Y0, Y1
+	VPMAXUD      Y1, Y0, Y0
+	VPSRLD       $16, Y0, Y0
+	FOLD(VPMAXUD, Y0, X0)
+	FOLD(VPADDD, Y5, X5)
+	VMOVSS       X0, maxMagnitude+48(FP)
+	VMOVSS       X5, excess+52(FP)
+	VZEROUPPER
+	RET

@@ -52,4 +52,10 @@ func addBlocks(sum, squares []float32, batch *blockBatch, coefficient float32) {
 	addBlocksPortable(sum, squares, batch, coefficient)
 }
 
+func findMaxMagnitude(integers []int8) int { return findMaxMagnitudePortable(integers) }
+
+func subtractIntegers(differences, a, b []int8, factor, baseFactor int) (maxMagnitude, excess int) {
+	return subtractIntegersPortable(differences, a, b, factor, baseFactor)
+}
+
 func prefetchBytes([]byte) {}

@@ -155,3 +155,26 @@ func addBlocksPortable(sum, squares []float32, batch *blockBatch, coefficient fl
 		squares[position] = dotPortable(values, values)
 	}
 }
+
+// findMaxMagnitudePortable is not inlined, because the compiler uses branches instead of conditional moves
+// for a value that indexes memory.
+//
+//go:noinline
+func findMaxMagnitudePortable(integers []int8) int {
+	var lowest, highest int
+	for _, integer := range integers {
+		lowest, highest = min(lowest, int(integer)), max(highest, int(integer))
+	}
+	return max(highest, -lowest)
+}
+
+// subtractIntegersPortable sets differences to factor*a - baseFactor*b. Integers and factors have at most the magnitude
+// maxI8. excess is the squared norm of differences minus that of a. Both are valid only if maxMagnitude is at most maxI8.
+func subtractIntegersPortable(differences, a, b []int8, factor, baseFactor int) (maxMagnitude, excess int) {
+	for i, integer := range a {
+		difference := factor*int(integer) - baseFactor*int(b[i])
+		differences[i], maxMagnitude = int8(difference), max(maxMagnitude, difference, -difference)
+		excess += difference*difference - int(integer)*int(integer)
+	}
+	return maxMagnitude, excess
+}

@@ -19,24 +19,45 @@ func RoundOffset(values, reference []float32, stepFactors []float64) []Block {
 	storage, buffer := make([]int8, len(values)), make([]float32, blockLength)
 	for index, stepFactor := range stepFactors {
 		begin, end := index*blockLength, min((index+1)*blockLength, len(values))
-		offsets, origins := buffer[:end-begin], reference[begin:end]
-		// A product of two float32 values is exact in float64, so a fused multiply-add changes nothing.
-		var valueSquares, offsetSquares float64
-		for i, value := range values[begin:end] {
-			offset := value - origins[i]
-			offsets[i] = offset
-			valueSquares += float64(value) * float64(value)
-			offsetSquares += float64(offset) * float64(offset)
-		}
-		valueSize, offsetSize := math.Sqrt(valueSquares/float64(len(offsets))), math.Sqrt(offsetSquares/float64(len(offsets)))
-		step := stepFactor * min(max(offsetSize, minRelativeStep*valueSize), maxRelativeStep*valueSize)
-		// Frexp rounds up, so the division by the square root of 2 selects the nearest power of two.
-		_, exponent := math.Frexp(max(step/math.Sqrt2, float64(Measure(offsets).MaxMagnitude)/maxOffsetInteger, minI8Scale))
+		offsets := buffer[:end-begin]
+		copy(offsets, values[begin:end])
+		axpy(-1, reference[begin:end], offsets)
+		exponent := selectStepExponent(values[begin:end], offsets, stepFactor)
 		block := Block{float32(math.Ldexp(1, exponent)), storage[begin:end]}
-		roundToIntegers(block.Integers, offsets, 1/block.Scale)
+		encodeI8(viewIntegerBytes(block.Integers), offsets, []float32{block.Scale})
 		blocks[index] = block
 	}
 	return blocks
+}
+
+// selectStepExponent returns the exponent of a block's step, which float64 sums in index order define.
+// The vectorized float32 sums depend on the CPU, so they decide only if their whole error interval gives one exponent.
+func selectStepExponent(values, offsets []float32, stepFactor float64) int {
+	// The errors bound the rounding and the underflow of a float32 sum of maxBlockLength squares.
+	const relativeError, absoluteError = maxBlockLength * 0x1p-22, maxBlockLength * 0x1p-126
+	offsetNorms, length := Measure(offsets), float64(len(offsets))
+	computeExponent := func(valueSquares, offsetSquares float64) int {
+		valueSize, offsetSize := math.Sqrt(valueSquares/length), math.Sqrt(offsetSquares/length)
+		step := stepFactor * min(max(offsetSize, minRelativeStep*valueSize), maxRelativeStep*valueSize)
+		// Frexp rounds up, so the division by the square root of 2 selects the nearest power of two.
+		_, exponent := math.Frexp(max(step/math.Sqrt2, float64(offsetNorms.MaxMagnitude)/maxOffsetInteger, minI8Scale))
+		return exponent
+	}
+	valueSquares, offsetSquares := float64(dot(values, values)), float64(offsetNorms.SumOfSquares)
+	lowest := computeExponent(max(0, valueSquares*(1-relativeError)-absoluteError), max(0, offsetSquares*(1-relativeError)-absoluteError))
+	highest := computeExponent(valueSquares*(1+relativeError)+absoluteError, offsetSquares*(1+relativeError)+absoluteError)
+	if lowest == highest && valueSquares+offsetSquares <= math.MaxFloat32 {
+		return lowest
+	}
+	return computeExponent(sumSquaresInOrder(values), sumSquaresInOrder(offsets))
+}
+
+// sumSquaresInOrder is identical on every CPU. Its products are exact in float64, so a fused multiply-add changes nothing.
+func sumSquaresInOrder(values []float32) (sum float64) {
+	for _, value := range values {
+		sum += float64(value) * float64(value)
+	}
+	return sum
 }
 
 // SubtractBlocks replaces each of blocks by its exact difference from the same block of base, if that has smaller
@@ -52,13 +73,8 @@ func SubtractBlocks(blocks, base []Block) (addsBase []byte) {
 			continue
 		}
 		factor, baseFactor := int(block.Scale/unit), int(subtrahend.Scale/unit)
-		var excess, maxSquare int
-		for i, integer := range block.Integers {
-			difference := factor*int(integer) - baseFactor*int(subtrahend.Integers[i])
-			buffer[i], maxSquare = int8(difference), max(maxSquare, difference*difference)
-			excess += difference*difference - int(integer)*int(integer)
-		}
-		if excess < 0 && maxSquare <= maxI8*maxI8 {
+		maxMagnitude, excess := subtractIntegers(buffer[:len(block.Integers)], block.Integers, subtrahend.Integers, factor, baseFactor)
+		if excess < 0 && maxMagnitude <= maxI8 {
 			copy(block.Integers, buffer[:])
 			blocks[index].Scale, addsBase[index] = unit, 1
 		}

@@ -1,7 +1,9 @@
 package tensor
 
 import (
+	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"github.com/acfl/acfl/api"
 )
@@ -29,10 +31,12 @@ const (
 // packing stores digitCount integers from -limit to limit in a byte, the first as the least significant digit.
 type packing struct {
 	limit, digitCount int
-	// zeroByte encodes digitCount zeros.
-	zeroByte byte
 	// integers holds the decoded form of every byte.
 	integers [256][paddedDigitCount]float32
+	// integerWords holds the same integers as the bytes of a little-endian word.
+	integerWords [256]uint64
+	// digitWeights times a little-endian word of digits has their encoded form in byte digitCount-1.
+	digitWeights uint64
 	// squareSums[n] holds the sum of the squares of the first n integers of every byte.
 	squareSums [paddedDigitCount][256]uint16
 }
@@ -40,14 +44,16 @@ type packing struct {
 var packings = [...]*packing{newPacking(1, 5), newPacking(2, 3), newPacking(7, 2), newPacking(maxI8, 1)}
 
 func newPacking(limit, digitCount int) *packing {
-	p := &packing{limit: limit, digitCount: digitCount}
+	p, weight := &packing{limit: limit, digitCount: digitCount}, 1
 	for range digitCount {
-		p.zeroByte = p.zeroByte*byte(2*limit+1) + byte(limit)
+		p.digitWeights = p.digitWeights<<8 | uint64(weight)
+		weight *= 2*limit + 1
 	}
 	for encoded := range p.integers {
 		for index, remainder := 0, encoded; index < digitCount; index, remainder = index+1, remainder/(2*limit+1) {
 			integer := remainder%(2*limit+1) - limit
 			p.integers[encoded][index] = float32(integer)
+			p.integerWords[encoded] |= uint64(byte(integer)) << (8 * index)
 			p.squareSums[index+1][encoded] = p.squareSums[index][encoded] + uint16(integer*integer)
 		}
 	}
@@ -66,33 +72,38 @@ func (p *packing) countBytes(length int) int { return divideRoundingUp(length, p
 
 // encodeIntegers fills the first bytes of data. The unused digits of the last one stand for zeros, which compress best.
 func (p *packing) encodeIntegers(data []byte, integers []int8) {
-	for index := range p.countBytes(len(integers)) {
-		data[index] = p.zeroByte
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	limits, weights, shift, digitCount := uint64(p.limit)*lowBits, p.digitWeights, uint(8*(p.digitCount-1))%64, p.digitCount
+	// The sum adds the limit to each byte without a carry. No byte of the product up to the result exceeds 255 either.
+	encodeWord := func(word uint64) byte { return byte(((word&^highBits + limits) ^ word&highBits) * weights >> shift) }
+	source, begin, index := viewIntegerBytes(integers), 0, 0
+	for ; begin+8 <= len(source); begin, index = begin+digitCount, index+1 {
+		data[index] = encodeWord(binary.LittleEndian.Uint64(source[begin : begin+8]))
 	}
-	// One pass for each digit position has no loop of a few iterations, whose end the CPU would mispredict.
-	weight, limit, digitCount := byte(1), byte(p.limit), p.digitCount
-	for position := range digitCount {
-		for index, byteIndex := position, 0; index < len(integers); index, byteIndex = index+digitCount, byteIndex+1 {
-			data[byteIndex] += weight * byte(integers[index])
-		}
-		weight *= 2*limit + 1
+	var tail uint64
+	for _, integer := range slices.Backward(source[begin:]) {
+		tail = tail<<8 | uint64(integer)
 	}
+	for ; begin < len(source); begin, index, tail = begin+digitCount, index+1, tail>>shift>>8 {
+		data[index] = encodeWord(tail)
+	}
+}
+
+// decodeIntegers is the inverse of encodeIntegers. It writes up to paddedDigitCount integers beyond those of data.
+func (p *packing) decodeIntegers(integers []int8, data []byte) {
+	destination, digitCount := viewIntegerBytes(integers), p.digitCount
+	for index, encoded := range data {
+		binary.LittleEndian.PutUint64(destination[index*digitCount:index*digitCount+8], p.integerWords[encoded])
+	}
+}
+
+func viewIntegerBytes(integers []int8) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(integers))), len(integers))
 }
 
 // decodeValues writes scale times the integers of data, and up to paddedDigitCount values beyond them.
 func (p *packing) decodeValues(destination []float32, data []byte, scale float32) {
 	lookUpDigits(destination[:(len(data)-1)*p.digitCount+paddedDigitCount], data, &p.integers, p.digitCount, scale)
-}
-
-// findMaxMagnitude is not inlined, because the compiler uses branches instead of conditional moves for a value that indexes memory.
-//
-//go:noinline
-func findMaxMagnitude(integers []int8) int {
-	var lowest, highest int
-	for _, integer := range integers {
-		lowest, highest = min(lowest, int(integer)), max(highest, int(integer))
-	}
-	return max(highest, -lowest)
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

@@ -113,30 +113,17 @@ func sumTableEntries(table *[256]uint16, data []byte) (sum uint32) {
 	return sum
 }
 
-// VisitBlocks calls visit for the range of each nonzero block, in no particular order. A block's visit may call decode for
-// any part of it, whose result is valid until the next call. upcoming is the range of a later block, for a prefetch.
-func (v *Packed) VisitBlocks(visit func(block, upcoming Span, decode func(part Span) []float32)) {
-	v.visitBatches(func(batch *blockBatch) { v.visitBatchBlocks(batch, visit) })
-}
-
-func (v *Packed) visitBatchBlocks(batch *blockBatch, visit func(block, upcoming Span, decode func(part Span) []float32)) {
-	byteCount, digitCount, position, begin := batch.countBytes(batch.blockLength), uint32(batch.digitCount), 0, 0
-	decode := func(part Span) []float32 {
-		first, end := uint32(part.Begin-begin), uint32(part.End-begin)
-		data := batch.data[position*byteCount:][first/digitCount : (end+digitCount-1)/digitCount]
-		batch.decodeValues(batch.integers, data, batch.scales[position])
-		return batch.integers[first%digitCount:][:end-first]
-	}
-	for ; position < len(batch.scales); position++ {
-		begin = int(batch.indexes[position]) * v.blockLength
-		upcoming := int(batch.indexes[position+prefetchBlockCount]) * v.blockLength
-		visit(Span{begin, begin + batch.blockLength}, Span{upcoming, min(upcoming+v.blockLength, v.length)}, decode)
-	}
-}
-
 // VisitValues calls visit for each nonzero block, with the index of its first value. values is valid only during the call.
 func (v *Packed) VisitValues(visit func(offset int, values []float32)) {
-	v.VisitBlocks(func(block, _ Span, decode func(Span) []float32) { visit(block.Begin, decode(block)) })
+	v.visitBatches(func(batch *blockBatch) { v.visitBatchValues(batch, visit) })
+}
+
+func (v *Packed) visitBatchValues(batch *blockBatch, visit func(offset int, values []float32)) {
+	byteCount := batch.countBytes(batch.blockLength)
+	for position, scale := range batch.scales {
+		batch.decodeValues(batch.integers, batch.data[position*byteCount:][:byteCount], scale)
+		visit(int(batch.indexes[position])*v.blockLength, batch.integers[:batch.blockLength])
+	}
 }
 
 // AddRows is geometry.AddRows for the values of the tensor of geometry that starts at offset.
@@ -144,8 +131,8 @@ func (v *Packed) AddRows(geometry *Geometry, sum, squareSums []float32, coeffici
 	rows := geometry.tensors[geometry.findTensor(offset)]
 	v.visitBatches(func(batch *blockBatch) {
 		if rows.rowLength%v.blockLength != 0 || batch.blockLength < v.blockLength {
-			v.visitBatchBlocks(batch, func(block, _ Span, decode func(Span) []float32) {
-				geometry.AddRows(sum, squareSums, coefficient, offset+block.Begin, decode(block))
+			v.visitBatchValues(batch, func(begin int, values []float32) {
+				geometry.AddRows(sum, squareSums, coefficient, offset+begin, values)
 			})
 			return
 		}

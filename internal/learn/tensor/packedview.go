@@ -119,18 +119,14 @@ func (v *Packed) AddTo(sum []float32, coefficient float32) {
 
 // DecodeBlocks is the inverse of Builder.AddPacked.
 func (v *Packed) DecodeBlocks() []Block {
-	var buffer [maxBlockLength + paddedDigitCount]float32
-	blocks, storage, cursors := make([]Block, len(v.limits)), make([]int8, v.length), v.starts
+	blocks, storage, cursors := make([]Block, len(v.limits)), make([]int8, v.length+paddedDigitCount), v.starts
 	for blockIndex, limit := range v.limits {
 		if limit == 0 {
 			continue
 		}
 		integers, packingIndex := storage[blockIndex*v.blockLength:][:v.countValues(blockIndex)], packingIndexes[limit]
 		data, scale := v.readBlock(&cursors[packingIndex], packingIndex, len(integers))
-		packings[packingIndex].decodeValues(buffer[:], data, 1)
-		for index, integer := range buffer[:len(integers)] {
-			integers[index] = int8(integer)
-		}
+		packings[packingIndex].decodeIntegers(storage[blockIndex*v.blockLength:], data)
 		blocks[blockIndex] = Block{scale, integers}
 	}
 	return blocks
