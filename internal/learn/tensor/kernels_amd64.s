@@ -369,6 +369,26 @@ row:
 	LEAQ         (DI)(CX*4), DI
 	NEXT_ROW
 
+#define LOOK_UP(OFFSET, DESTINATION, ROW, ALPHA) \
+	MOVBLZX OFFSET(SI), BX          \
+	SHLL    $5, BX                  \
+	VMULPS  (DX)(BX*1), ALPHA, ROW  \
+	VMOVUPS ROW, DESTINATION
+
+// LOOK_UP_GROUPS decodes four bytes at a time, and continues at single.
+#define LOOK_UP_GROUPS(LABEL, ROW, ALPHA)  \
+LABEL:                                     \
+	CMPQ CX, $4                        \
+	JLT  single                        \
+	LOOK_UP(0, (DI), ROW, ALPHA)       \
+	LOOK_UP(1, (DI)(R8*1), ROW, ALPHA) \
+	LOOK_UP(2, (DI)(R8*2), ROW, ALPHA) \
+	LOOK_UP(3, (DI)(R9*1), ROW, ALPHA) \
+	LEAQ (DI)(R8*4), DI                \
+	ADDQ $4, SI                        \
+	SUBQ $4, CX                        \
+	JMP  LABEL
+
 // func lookUpDigitsAVX2(destination *float32, source *byte, byteCount int, table *[256][8]float32, stride int, alpha float32)
 TEXT ·lookUpDigitsAVX2(SB), NOSPLIT, $0-44
 	MOVQ         destination+0(FP), DI
@@ -377,18 +397,25 @@ TEXT ·lookUpDigitsAVX2(SB), NOSPLIT, $0-44
 	MOVQ         table+24(FP), DX
 	MOVQ         stride+32(FP), R8
 	VBROADCASTSS alpha+40(FP), Y7
-	XORQ         AX, AX
-	PCALIGN      $32
+	SHLQ         $2, R8
+	LEAQ         (R8)(R8*2), R9
+	CMPQ         R8, $16
+	JGT          wide
 
-loop:
-	MOVBLZX (SI)(AX*1), BX
-	SHLQ    $5, BX
-	VMULPS  (DX)(BX*1), Y7, Y0
-	VMOVUPS Y0, (DI)
-	LEAQ    (DI)(R8*4), DI
-	INCQ    AX
-	CMPQ    AX, CX
-	JLT     loop
+	// A narrow store crosses a cache line half as often.
+	LOOK_UP_GROUPS(narrow, X0, X7)
+	LOOK_UP_GROUPS(wide, Y0, Y7)
+
+single:
+	TESTQ CX, CX
+	JZ    done
+	LOOK_UP(0, (DI), Y0, Y7)
+	ADDQ  R8, DI
+	INCQ  SI
+	DECQ  CX
+	JMP   single
+
+done:
 	VZEROUPPER
 	RET
 

@@ -22,34 +22,42 @@ func RoundOffset(values, reference []float32, stepFactors []float64) []Block {
 		offsets := buffer[:end-begin]
 		copy(offsets, values[begin:end])
 		axpy(-1, reference[begin:end], offsets)
-		exponent := selectStepExponent(values[begin:end], offsets, stepFactor)
-		block := Block{float32(math.Ldexp(1, exponent)), storage[begin:end]}
+		block := Block{selectStep(values[begin:end], offsets, stepFactor), storage[begin:end]}
 		encodeI8(viewIntegerBytes(block.Integers), offsets, []float32{block.Scale})
 		blocks[index] = block
 	}
 	return blocks
 }
 
-// selectStepExponent returns the exponent of a block's step, which float64 sums in index order define.
-// The vectorized float32 sums depend on the CPU, so they decide only if their whole error interval gives one exponent.
-func selectStepExponent(values, offsets []float32, stepFactor float64) int {
-	// The errors bound the rounding and the underflow of a float32 sum of maxBlockLength squares.
-	const relativeError, absoluteError = maxBlockLength * 0x1p-22, maxBlockLength * 0x1p-126
+// selectStep returns the step of a block, which float64 sums in index order define.
+// The vectorized float32 sums depend on the CPU, so they decide only if their whole error interval gives one step.
+func selectStep(values, offsets []float32, stepFactor float64) float32 {
+	// From minValueSquares on, relativeError bounds the effect of rounding and underflow in sums of maxBlockLength squares.
+	const relativeError, minValueSquares = maxBlockLength * 0x1p-22, 0x1p-80
 	offsetNorms, length := Measure(offsets), float64(len(offsets))
-	computeExponent := func(valueSquares, offsetSquares float64) int {
+	minStep := max(float64(offsetNorms.MaxMagnitude)/maxOffsetInteger, minI8Scale)
+	computeStep := func(valueSquares, offsetSquares float64) float64 {
 		valueSize, offsetSize := math.Sqrt(valueSquares/length), math.Sqrt(offsetSquares/length)
-		step := stepFactor * min(max(offsetSize, minRelativeStep*valueSize), maxRelativeStep*valueSize)
-		// Frexp rounds up, so the division by the square root of 2 selects the nearest power of two.
-		_, exponent := math.Frexp(max(step/math.Sqrt2, float64(offsetNorms.MaxMagnitude)/maxOffsetInteger, minI8Scale))
-		return exponent
+		// The step is rounded up, so the division by the square root of 2 selects the nearest power of two.
+		return stepFactor * min(max(offsetSize, minRelativeStep*valueSize), maxRelativeStep*valueSize) / math.Sqrt2
 	}
 	valueSquares, offsetSquares := float64(dot(values, values)), float64(offsetNorms.SumOfSquares)
-	lowest := computeExponent(max(0, valueSquares*(1-relativeError)-absoluteError), max(0, offsetSquares*(1-relativeError)-absoluteError))
-	highest := computeExponent(valueSquares*(1+relativeError)+absoluteError, offsetSquares*(1+relativeError)+absoluteError)
-	if lowest == highest && valueSquares+offsetSquares <= math.MaxFloat32 {
-		return lowest
+	if valueSquares >= minValueSquares && valueSquares+offsetSquares <= math.MaxFloat32 {
+		estimate := computeStep(valueSquares, offsetSquares)
+		if step := findNextPowerOfTwo(max(estimate*(1-relativeError), minStep)); estimate*(1+relativeError) < step {
+			return float32(step)
+		}
 	}
-	return computeExponent(sumSquaresInOrder(values), sumSquaresInOrder(offsets))
+	return float32(findNextPowerOfTwo(max(computeStep(sumSquaresInOrder(values), sumSquaresInOrder(offsets)), minStep)))
+}
+
+// findNextPowerOfTwo returns the least power of two above value, which must be positive and normal. It is 1 unless value is finite.
+func findNextPowerOfTwo(value float64) float64 {
+	const mantissaBitCount = 52
+	if !(value <= math.MaxFloat64) {
+		return 1
+	}
+	return math.Float64frombits((math.Float64bits(value)>>mantissaBitCount + 1) << mantissaBitCount)
 }
 
 // sumSquaresInOrder is identical on every CPU. Its products are exact in float64, so a fused multiply-add changes nothing.
