@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"hash/crc32"
+	"slices"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/check"
@@ -33,10 +34,17 @@ func (p Point) ReadValues(ctx context.Context) ([]float32, error) {
 func (p Point) computeModel(ctx context.Context) (Vector, error) {
 	reader := vectorReader{ctx: ctx}
 	values := reader.readVector(p.From)
-	for index, target := range reader.readVector(p.To) {
-		// The conversion prevents a fused multiply-add.
-		values[index] += float32(p.Fraction * (target - values[index]))
-	}
+	var buffer [1024]float32
+	reader.visitVector(p.To, func(offset int, targets []float32) {
+		for part := range slices.Chunk(targets, len(buffer)) {
+			// Each of these steps rounds once, with or without a fused multiply-add, so all CPUs compute the same point.
+			steps, origins := buffer[:copy(buffer[:], part)], values[offset:][:len(part)]
+			tensor.Axpy(-1, origins, steps)
+			tensor.Scale(p.Fraction, steps)
+			tensor.Axpy(1, steps, origins)
+			offset += len(part)
+		}
+	})
 	if reader.err != nil {
 		return nil, reader.err
 	}

@@ -154,12 +154,16 @@ func (r *vectorReader) readVector(candidates ...Vector) (values []float32) {
 
 // addVector adds coefficient times vector to sum. An absent vector is zero.
 func (r *vectorReader) addVector(coefficient float64, vector Vector, sum []float32) {
-	addRun := func(offset int, values []float32) {
+	r.visitVector(vector, func(offset int, values []float32) {
 		tensor.Axpy(float32(coefficient), values, sum[offset:][:len(values)])
-	}
+	})
+}
+
+// visitVector is Stream.StreamValues for any vector. It visits nothing of an absent one.
+func (r *vectorReader) visitVector(vector Vector, visit func(offset int, values []float32)) {
 	if stream, isStream := vector.(Stream); isStream && r.err == nil {
-		r.err = stream.StreamValues(r.ctx, addRun)
+		r.err = stream.StreamValues(r.ctx, visit)
 	} else if values := r.readVector(vector); values != nil {
-		addRun(0, values)
+		visit(0, values)
 	}
 }

@@ -1,9 +1,11 @@
 package task
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
+	"weak"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -25,17 +27,17 @@ const maxPackedModelBytes = 8 * MaxParameterCount
 // EncodePackedModel returns the gzip-compressed safetensors body of parameters. A large tensor is stored as its
 // rounded offset from the reference model, and the others as in an I8 model. Frozen tensors are absent.
 //
-// baseBody is nil, or the result of a call without a base. Offsets are then stored as differences from those of the
-// model baseName. They decode to the same values with any base or none.
+// baseBody is nil, or the unmodified result of a call without a base. Offsets are then stored as differences from
+// those of the model baseName. They decode to the same values with any base or none.
 func (t *Task) EncodePackedModel(parameters []float32, baseName string, baseBody []byte) (_ []byte, err error) {
 	if err := t.checkParameterCount(parameters); err != nil {
 		return nil, err
 	}
 	var builder tensor.Builder
-	var base *tensor.File
+	var base *decodedBase
 	if baseBody != nil {
 		builder.Metadata = map[string]string{api.MetadataBase: baseName}
-		if base, err = ParsePackedModel(baseBody); err != nil {
+		if base, err = t.decodeBase(baseBody); err != nil {
 			return nil, err
 		}
 	}
@@ -47,15 +49,43 @@ func (t *Task) EncodePackedModel(parameters []float32, baseName string, baseBody
 		}
 		blocks := tensor.RoundOffset(values, t.InitialParameters[trainable.begin:trainable.end], stepFactors)
 		if base != nil {
-			packed, err := base.GetPacked(trainable.name, len(values))
-			if err != nil {
-				return nil, err
-			}
-			builder.AddBytes(api.AddsBasePrefix+trainable.name, tensor.SubtractBlocks(blocks, packed.DecodeBlocks()))
+			builder.AddBytes(api.AddsBasePrefix+trainable.name, tensor.SubtractBlocks(blocks, base.blocks[index]))
 		}
 		builder.AddPacked(trainable.name, blocks)
 	}
 	return compressModel(builder.EncodeParts()), nil
+}
+
+// decodedBase holds the blocks of each packed tensor in body, parallel to Task.trainable. It is immutable.
+type decodedBase struct {
+	body   []byte
+	blocks [][]tensor.Block
+}
+
+// decodeBase reuses its last result until the garbage collector frees it. Clients request the points of a trial
+// at the same time and with the same base, whose decoding is half of the time of a difference.
+func (t *Task) decodeBase(body []byte) (*decodedBase, error) {
+	if last := t.lastBase.Load(); last != nil {
+		if base := last.Value(); base != nil && bytes.Equal(base.body, body) {
+			return base, nil
+		}
+	}
+	file, err := ParsePackedModel(body)
+	if err != nil {
+		return nil, err
+	}
+	base := &decodedBase{body, make([][]tensor.Block, len(t.trainable))}
+	for index, trainable := range t.trainable {
+		if t.getStepFactors()[index] != nil {
+			packed, err := file.GetPacked(trainable.name, trainable.end-trainable.begin)
+			if err != nil {
+				return nil, err
+			}
+			base.blocks[index] = packed.DecodeBlocks()
+		}
+	}
+	t.lastBase.Store(new(weak.Make(base)))
+	return base, nil
 }
 
 // EncodeUnchangedModel returns a body that decodes like the result of EncodePackedModel if parameters are those of the model baseName.

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"weak"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -75,6 +77,7 @@ type Task struct {
 	// signatureScales is parallel to InitialParameters.
 	signatureScales []float32
 	digest          [sha256.Size]byte
+	lastBase        atomic.Pointer[weak.Pointer[decodedBase]]
 	getSketch       func() (buckets []uint32, weights []float32)
 	getSampleTerms  func() [][]tensor.SketchTerm
 	getStepFactors  func() [][]float64
