@@ -115,6 +115,9 @@ func TestChainOfDifferencesDecodesToTheWholeModel(t *testing.T) {
 	for index, coefficient := range []float32{4, 0, 0.25, 1, 16, 1e4, 1e-3} {
 		parameters = addRows(parameters, uint64(index+1), coefficient)
 		whole, difference := require.Value(task.EncodePackedModel(parameters, "", nil)), require.Value(task.EncodePackedModel(parameters, "base", base))
+		if !slices.Equal(require.Value(task.EncodePackedModel(parameters, "base", base)), difference) {
+			t.Fatalf("step %d: the difference changes when its decoded base is reused", index)
+		}
 		if offset = decodeOffset(task, difference, offset); !slices.Equal(offset, decodeOffset(task, whole, nil)) {
 			t.Fatalf("step %d: the difference decodes to other values than the whole model", index)
 		}
@@ -198,13 +201,17 @@ func BenchmarkPacked(b *testing.B) {
 	tensor.Axpy(1, tensor.DrawNormal(rand.New(random), task.ParameterCount, 0.03), parameters)
 	b.Logf("the update has %d bytes, and the model %d", len(body), len(base))
 	for name, run := range map[string]func(){
-		"AddUnbiased":      func() { new(tensor.Builder).AddUnbiased(arrays, random) },
-		"ParseUpdate":      func() { require.Value(task.ParseUpdate(body)) },
-		"SketchUpdate":     func() { task.SketchUpdate(update) },
-		"AddTo":            func() { update.AddTo(sum, 1) },
-		"EncodeModel":      func() { require.Value(task.EncodePackedModel(parameters, "", nil)) },
-		"EncodeDifference": func() { require.Value(task.EncodePackedModel(parameters, "base", base)) },
-		"DecodeModel":      func() { decodeOffset(task, base, nil) },
+		"AddUnbiased":  func() { new(tensor.Builder).AddUnbiased(arrays, random) },
+		"ParseUpdate":  func() { require.Value(task.ParseUpdate(body)) },
+		"SketchUpdate": func() { task.SketchUpdate(update) },
+		"AddTo":        func() { update.AddTo(sum, 1) },
+		"EncodeModel":  func() { require.Value(task.EncodePackedModel(parameters, "", nil)) },
+		"EncodeDifference": func() {
+			task.lastBase.Store(nil)
+			require.Value(task.EncodePackedModel(parameters, "base", base))
+		},
+		"EncodeDifferenceFromLastBase": func() { require.Value(task.EncodePackedModel(parameters, "base", base)) },
+		"DecodeModel":                  func() { decodeOffset(task, base, nil) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

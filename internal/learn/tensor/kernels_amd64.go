@@ -2,7 +2,11 @@
 
 package tensor
 
-import "golang.org/x/sys/cpu"
+import (
+	"math/bits"
+
+	"golang.org/x/sys/cpu"
+)
 
 const laneCount, integerLaneCount = 8, 16
 
@@ -216,6 +220,27 @@ func subtractIntegers(differences, a, b []int8, factor, baseFactor int) (maxMagn
 	prefixMagnitude, prefixExcess := subtractIntegersAVX2(&differences[0], &a[0], &b[0], n, factor, baseFactor)
 	return max(maxMagnitude, int(prefixMagnitude)), excess + int(prefixExcess)
 }
+
+// bitIndexes holds the indexes of the set bits of every byte.
+var bitIndexes = func() (table [256][laneCount]byte) {
+	for mask := range table {
+		for count, rest := 0, uint(mask); rest != 0; count, rest = count+1, rest&(rest-1) {
+			table[mask][count] = byte(bits.TrailingZeros(rest))
+		}
+	}
+	return table
+}()
+
+func listMatches(indexes []int32, data []byte, value byte) {
+	n, count := countVectorized(len(data)), 0
+	if n > 0 {
+		count = listMatchesAVX2(&indexes[0], &data[0], n, &bitIndexes, int(value))
+	}
+	listMatchesPortable(indexes[count:], data, n, value)
+}
+
+//go:noescape
+func listMatchesAVX2(indexes *int32, data *byte, count int, table *[256][laneCount]byte, value int) int
 
 // findMaxMagnitudeAVX2 takes any count of at least integerLaneCount.
 //

@@ -658,3 +658,33 @@ loop:
 	VMOVSS       X5, excess+52(FP)
 	VZEROUPPER
 	RET
+
+// func listMatchesAVX2(indexes *int32, data *byte, count int, table *[256][8]byte, value int) int
+TEXT ·listMatchesAVX2(SB), NOSPLIT, $0-48
+	MOVQ         indexes+0(FP), DI
+	MOVQ         data+8(FP), SI
+	MOVQ         count+16(FP), CX
+	MOVQ         table+24(FP), DX
+	VMOVQ        value+32(FP), X7
+	VPBROADCASTB X7, X7
+	MOVL         $8, AX
+	VMOVQ        AX, X6
+	VPBROADCASTD X6, Y6
+	VPXOR        Y5, Y5, Y5
+	XORQ         AX, AX
+	XORQ         R8, R8
+	PCALIGN      $32
+
+loop:
+	VMOVQ     (SI)(AX*1), X0
+	VPCMPEQB  X7, X0, X0
+	VPMOVMSKB X0, BX
+	MOVBLZX   BX, BX
+	VPMOVZXBD (DX)(BX*8), Y0
+	VPADDD    Y5, Y0, Y0
+	VMOVDQU   Y0, (DI)(R8*4)
+	VPADDD    Y6, Y5, Y5
+	POPCNTL   BX, BX
+	ADDQ      BX, R8
+	MOVQ      R8, ret+40(FP)
+	NEXT

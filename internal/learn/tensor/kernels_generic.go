@@ -58,4 +58,8 @@ func subtractIntegers(differences, a, b []int8, factor, baseFactor int) (maxMagn
 	return subtractIntegersPortable(differences, a, b, factor, baseFactor)
 }
 
+func listMatches(indexes []int32, data []byte, value byte) {
+	listMatchesPortable(indexes, data, 0, value)
+}
+
 func prefetchBytes([]byte) {}

@@ -178,3 +178,13 @@ func subtractIntegersPortable(differences, a, b []int8, factor, baseFactor int) 
 	}
 	return maxMagnitude, excess
 }
+
+// listMatchesPortable writes the indexes from first on at which data holds value, and up to prefetchBlockCount elements
+// after them. Matches are random, so it has no branch on them, which the CPU would mispredict.
+func listMatchesPortable(indexes []int32, data []byte, first int, value byte) {
+	count := 0
+	for index := first; index < len(data); index++ {
+		indexes[count] = int32(index)
+		count += int((uint32(data[index]^value) - 1) >> 31)
+	}
+}

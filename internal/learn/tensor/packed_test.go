@@ -49,12 +49,33 @@ func TestPackedRoundTrip(t *testing.T) {
 			t.Fatal("the decoded values differ from the blocks")
 		}
 		view := require.Value(require.Value(Parse(builder.Encode())).GetPacked("w", len(expected)))
+		for index, block := range view.DecodeBlocks() {
+			if findMaxMagnitudePortable(blocks[index].Integers) > 0 && !slices.Equal(block.Integers, blocks[index].Integers) {
+				t.Fatalf("block %d decodes to %v, expected %v", index, block.Integers, blocks[index].Integers)
+			}
+		}
 		checkAddRows(t, view, shape, expected)
+		checkSketch(t, view, expected, random)
 		actual, norms := view.Measure(), Measure(expected)
 		if actual.MaxMagnitude != norms.MaxMagnitude || math.Abs(float64(actual.SumOfSquares-norms.SumOfSquares)) > 1e-3*float64(norms.SumOfSquares) {
 			t.Fatalf("norms = %+v, expected %+v", actual, norms)
 		}
 	})
+}
+
+// checkSketch is exact in any order of addition, since the weights and values are small integers.
+func checkSketch(t *rapid.T, view *Packed, values []float32, random *rand.Rand) {
+	buckets, weights := make([]uint32, len(values)), make([]float32, len(values))
+	actual, expected := make([]float32, 1<<16), make([]float32, 1<<16)
+	for index, value := range values {
+		buckets[index], weights[index] = random.Uint32N(1<<16), float32(random.IntN(7)-3)
+		if index%sampleStride < sampleLength {
+			expected[buckets[index]] += weights[index] * value
+		}
+	}
+	if view.AddToSketch(actual, ListSampleTerms(buckets, weights)); !slices.Equal(actual, expected) {
+		t.Fatal("Packed.AddToSketch differs from the sketch of the sampled values")
+	}
 }
 
 // checkAddRows puts the tensor between two others, which must not change.

@@ -1,7 +1,6 @@
 package tensor
 
 import (
-	"math"
 	"slices"
 	"unsafe"
 
@@ -59,14 +58,10 @@ func (v *Packed) visitBatches(visit func(batch *blockBatch)) {
 	defer bufferpool.PutFloats(buffer)
 	integers, indexBuffer := buffer[:batchLength+paddedDigitCount], buffer[batchLength+paddedDigitCount:]
 	indexes := unsafe.Slice((*int32)(unsafe.Pointer(&indexBuffer[0])), len(indexBuffer))
-	// Blocks are zero at random, so this loop has no branch on the limit, which the CPU would mispredict.
-	cursors := [math.MaxUint8 + 1]int32{0: int32(len(v.scales))}
 	for packingIndex, p := range packings {
-		cursors[p.limit] = int32(v.starts[packingIndex].scaleIndex)
-	}
-	for index, limit := range v.limits {
-		indexes[cursors[limit]] = int32(index)
-		cursors[limit]++
+		if v.blockCounts[packingIndex] > 0 {
+			listMatches(indexes[v.starts[packingIndex].scaleIndex:], v.limits, byte(p.limit))
+		}
 	}
 	clear(indexes[len(v.scales):][:prefetchBlockCount])
 	batches := v.listBatches(nil, indexes)

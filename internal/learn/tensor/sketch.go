@@ -1,5 +1,10 @@
 package tensor
 
+import (
+	"encoding/binary"
+	"math"
+)
+
 // A delta's sketch covers the first sampleLength of every sampleStride values of each tensor.
 // That takes a quarter of the time on the path of an upload, and halves its cosine with a signature.
 const sampleLength, sampleStride = 128, 512
@@ -7,18 +12,26 @@ const sampleLength, sampleStride = 128, 512
 // prefetchRunCount is the number of sampled runs by which a prefetch precedes its use.
 const prefetchRunCount = 4
 
-// SketchTerm is the bucket and the weight of one parameter.
-type SketchTerm struct {
-	Bucket uint32
-	Weight float32
+// SketchTerm is the float32 weight and the uint16 bucket of one parameter. It has no padding,
+// because reading the terms from memory is most of a sketch's time.
+type SketchTerm [6]byte
+
+func (t *SketchTerm) getWeight() float32 {
+	return math.Float32frombits(binary.LittleEndian.Uint32(t[:]))
 }
 
+func (t *SketchTerm) getBucket() uint16 { return binary.LittleEndian.Uint16(t[4:]) }
+
 // ListSampleTerms makes the terms of a tensor's sampled parameters contiguous, so that the CPU prefetches them.
+// Each of buckets must be below 65,536.
 func ListSampleTerms(buckets []uint32, weights []float32) []SketchTerm {
 	terms := make([]SketchTerm, 0, countSampled(len(buckets)))
 	for index, bucket := range buckets {
 		if index%sampleStride < sampleLength {
-			terms = append(terms, SketchTerm{bucket, weights[index]})
+			var term SketchTerm
+			binary.LittleEndian.PutUint32(term[:], math.Float32bits(weights[index]))
+			binary.LittleEndian.PutUint16(term[4:], uint16(bucket))
+			terms = append(terms, term)
 		}
 	}
 	return terms
@@ -87,14 +100,16 @@ func (v *Packed) addBlocksToSketch(sketch []float32, terms []SketchTerm, batch *
 func addTerms(sketch, values []float32, terms []SketchTerm) {
 	// A load of a sum can wait for the addresses of all earlier stores, so those are loaded first.
 	for ; len(values) >= 4 && len(terms) >= 4; values, terms = values[4:], terms[4:] {
-		sum0, sum1, sum2, sum3 := &sketch[terms[0].Bucket], &sketch[terms[1].Bucket], &sketch[terms[2].Bucket], &sketch[terms[3].Bucket]
-		term0, term1, term2, term3 := terms[0].Weight*values[0], terms[1].Weight*values[1], terms[2].Weight*values[2], terms[3].Weight*values[3]
+		sum0, sum1 := &sketch[terms[0].getBucket()], &sketch[terms[1].getBucket()]
+		sum2, sum3 := &sketch[terms[2].getBucket()], &sketch[terms[3].getBucket()]
+		term0, term1 := terms[0].getWeight()*values[0], terms[1].getWeight()*values[1]
+		term2, term3 := terms[2].getWeight()*values[2], terms[3].getWeight()*values[3]
 		*sum0 += term0
 		*sum1 += term1
 		*sum2 += term2
 		*sum3 += term3
 	}
-	for i, term := range terms[:len(values)] {
-		sketch[term.Bucket] += term.Weight * values[i]
+	for i, value := range values {
+		sketch[terms[i].getBucket()] += terms[i].getWeight() * value
 	}
 }
