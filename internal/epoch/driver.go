@@ -104,6 +104,7 @@ func (d *driver) getInitialTimeout() time.Duration {
 // publishEpoch repeats its attempt until the sealed epoch is published or ctx ends.
 func (d *driver) publishEpoch(ctx context.Context, number uint64) {
 	d.links.beginEpoch(d.getInitialTimeout())
+	d.links.extendEpoch(2 * d.estimateWorkDuration(len(d.listAvailableVoters())))
 	defer d.links.endEpoch()
 	startTime, delay := time.Now(), retryDelay
 	attempts := &attemptState{count: 1, stepTimeout: d.getInitialTimeout()}

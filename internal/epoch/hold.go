@@ -14,7 +14,7 @@ import (
 
 // cachedPayloadShare is the part of a node's payload cache, which has Options.MemoryBytes too, that held updates may take.
 // A payload beyond the cache crosses the links again.
-const cachedPayloadShare = 0.75
+const cachedPayloadShare = 0.9
 
 // countMaxSteps is State.CountMaxSteps, or one for each voter with Options.StepBytes.
 func (d *driver) countMaxSteps(state *catalog.State) int {

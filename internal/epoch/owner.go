@@ -22,7 +22,7 @@ const (
 	// maxChunkBytes bounds the vectors that an owner advances together, unless one seed's are larger.
 	maxChunkBytes = 2 << 20
 	// concurrentChunkCount lets the transfers of one chunk overlap the arithmetic of another.
-	concurrentChunkCount = 3
+	concurrentChunkCount = 4
 )
 
 // orderReleasesFirst lets the many blobs of a release overlap the partial sums of the other seeds.
@@ -227,9 +227,7 @@ func (r *Runner) gatherPartialSums(ctx context.Context, sealed *sealedEpoch, wor
 }
 
 func (s *seedSum) addPartialSum(sealed *sealedEpoch, partial *epochpb.PartialSum) error {
-	s.tally.AppliedCount += partial.Tally.GetAppliedCount()
-	s.tally.DiscardedCount += partial.Tally.GetDiscardedCount()
-	s.tally.Checksum += partial.Tally.GetChecksum()
+	s.addTally(partial.Tally)
 	for name, encoded := range partial.Vectors {
 		if err := tensor.AddEncodedFloats(s.vectors.AllocateVector(name, len(encoded)/4), encoded); err != nil {
 			return fmt.Errorf("add the partial sum %q: %w", name, err)

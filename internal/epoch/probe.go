@@ -17,9 +17,10 @@ const (
 	// The calls of a probe start small and grow, so that a slow link is left with few queued bytes.
 	initialEchoBytes = 1 << 10
 	echoGrowthFactor = 4
-	// A probe ends after 1/probesPerModel of a model, and at least minProbeBytes.
+	// A probe ends after 1/probesPerModel of a model, within minProbeBytes and maxProbeBytes.
 	probesPerModel = 4
 	minProbeBytes  = 512 << 10
+	maxProbeBytes  = 2 << 20
 	// A probe is much shorter than an attempt, and often completes between two resets. So the result of an unstable link is
 	// divided by unstableLinkDivisor. That makes it degraded, and keeps the links comparable if all are unstable.
 	unstableLinkDivisor = degradedLinkDivisor * degradedLinkDivisor
@@ -29,7 +30,7 @@ const (
 func (r *Runner) probeLinks(ctx context.Context, nodes []uint64) linkSpeeds {
 	request := &epochpb.ProbeLinksRequest{Nodes: nodes, MaxBytes: minProbeBytes}
 	if state := r.Catalog.GetLoaded(); state != nil {
-		request.MaxBytes = max(minProbeBytes, uint64(4*state.Layout.ParameterCount/probesPerModel))
+		request.MaxBytes = min(max(minProbeBytes, uint64(4*state.Layout.ParameterCount/probesPerModel)), maxProbeBytes)
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.Transport.ScaleTimeout(linkReportTimeout))
 	defer cancel()

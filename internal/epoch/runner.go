@@ -45,12 +45,12 @@ var (
 
 const (
 	// coresPerEpochCore is the number of a node's cores for each one that a kind of an epoch's work may take.
-	coresPerEpochCore = 4
+	coresPerEpochCore = 2
 	// These divide Options.MemoryBytes. A worker can have several slices, a partial sum in transit exists
 	// in two copies, and a step takes about ten times its model.
-	sliceMemoryDivisor = 8
+	sliceMemoryDivisor = 4
 	fetchMemoryDivisor = 8
-	stepMemoryDivisor  = 32
+	stepMemoryDivisor  = 24
 )
 
 // Options are the dependencies of a Runner.

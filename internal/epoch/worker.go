@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
@@ -24,8 +26,6 @@ import (
 type seedSum struct {
 	tally   *ledgerpb.Tally
 	vectors engine.Sums
-	// holdsDeltas is set once the slice has memory for the sums of the deltas.
-	holdsDeltas bool
 	// deferredUpdates are the indexes of the updates whose deltas are in neither vectors nor tally.
 	deferredUpdates []int
 	deferredBytes   int
@@ -54,22 +54,46 @@ func (s seedSums) getSum(seed uint64) *seedSum {
 
 func (s seedSums) getVectors(seed uint64) engine.Sums { return s.getSum(seed).vectors }
 
-// sliceSum is the result of one slice.
+// sliceSum is the result of one slice, or of a part of it.
 type sliceSum struct {
 	seeds   seedSums
 	samples []*epochpb.Sample
-	// freeModelBytes is what further model sums may take. The groups beyond that are deferred, as are
-	// those whose payloads are smaller than their sum: the worker reads them again when their owner asks.
-	freeModelBytes int
-	updateCounts   map[uint64]int // by group
 }
 
-func newSliceSum(sealed *sealedEpoch, updateIndexes []int, maxModelBytes int) *sliceSum {
-	sum := &sliceSum{seeds: seedSums{}, freeModelBytes: maxModelBytes, updateCounts: map[uint64]int{}}
-	for _, updateIndex := range updateIndexes {
-		sum.updateCounts[sealed.updates[updateIndex].Group]++
+// addPart takes over the vectors of part.
+func (s *sliceSum) addPart(part *sliceSum) {
+	s.samples = append(s.samples, part.samples...)
+	for seed, added := range part.seeds {
+		sum := s.seeds.getSum(seed)
+		sum.addTally(added.tally)
+		sum.deferredUpdates, sum.deferredBytes = append(sum.deferredUpdates, added.deferredUpdates...), sum.deferredBytes+added.deferredBytes
+		for name, values := range added.vectors {
+			if sum.vectors[name] == nil {
+				sum.vectors[name] = values
+			} else {
+				tensor.Axpy(1, values, sum.vectors.AllocateVector(name, len(values))[:len(values)])
+			}
+		}
 	}
-	return sum
+}
+
+func (s *seedSum) addTally(tally *ledgerpb.Tally) {
+	s.tally.AppliedCount += tally.GetAppliedCount()
+	s.tally.DiscardedCount += tally.GetDiscardedCount()
+	s.tally.Checksum += tally.GetChecksum()
+}
+
+// selectSummedGroups returns the groups whose deltas the slice of ingress sums at once: the largest ones that fit in maxBytes,
+// unless their payloads are smaller than their sum. The worker reads the others' payloads again when their owner asks.
+func (e *sealedEpoch) selectSummedGroups(ingress uint64, maxBytes int) map[uint64]bool {
+	bodyBytes, sumBytes, isSummed := e.bodyBytes[ingress], e.plan.CountDeltaSumBytes(), map[uint64]bool{}
+	for _, group := range slices.SortedFunc(maps.Keys(bodyBytes), func(left, right uint64) int { return bodyBytes[right] - bodyBytes[left] }) {
+		if maxBytes -= sumBytes; maxBytes < 0 || bodyBytes[group] < sumBytes {
+			break
+		}
+		isSummed[group] = true
+	}
+	return isSummed
 }
 
 func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.SliceRequest) (*epochpb.SumSliceReply, error) {
@@ -78,7 +102,7 @@ func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.
 		return nil, err
 	}
 	if sealed.getSliceSum(request.Ingress) == nil {
-		sum, err := r.sumSlice(ctx, sealed, sealed.slices[request.Ingress])
+		sum, err := r.sumSlice(ctx, sealed, request.Ingress)
 		if err != nil {
 			return nil, fmt.Errorf("sum the updates of node %d: %w", request.Ingress, err)
 		}
@@ -99,17 +123,43 @@ func (e *sealedEpoch) getSliceSum(ingress uint64) *sliceSum {
 	return e.sums[ingress]
 }
 
-func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, updateIndexes []int) (*sliceSum, error) {
-	sum := newSliceSum(sealed, updateIndexes, int(r.MemoryBytes/sliceMemoryDivisor))
-	isSampled := sealed.selectSamples(updateIndexes)
-	// Consecutive updates of one group find its sum in the processor's cache. The busiest groups are first, and so get the memory for sums.
+// A slice is summed in parts of at least minPartBytes, and partsPerCore of them even out the work of the cores.
+const (
+	minPartBytes = 16 << 20
+	partsPerCore = 3
+)
+
+func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, ingress uint64) (*sliceSum, error) {
+	sum, updateIndexes := &sliceSum{seeds: seedSums{}}, sealed.slices[ingress]
+	isSampled, isSummed := sealed.selectSamples(updateIndexes), sealed.selectSummedGroups(ingress, int(r.MemoryBytes/sliceMemoryDivisor))
+	// Consecutive updates of one group find its sum in the processor's cache. The busiest groups take longest, and are first.
+	bodyBytes, totalBytes := sealed.bodyBytes[ingress], 0
 	updateIndexes = slices.SortedStableFunc(slices.Values(updateIndexes), func(left, right int) int {
 		leftGroup, rightGroup := sealed.updates[left].Group, sealed.updates[right].Group
-		return cmp.Or(sum.updateCounts[rightGroup]-sum.updateCounts[leftGroup], cmp.Compare(leftGroup, rightGroup))
+		return cmp.Or(bodyBytes[rightGroup]-bodyBytes[leftGroup], cmp.Compare(leftGroup, rightGroup))
 	})
-	missing, corrupt, err := r.newUpdateReader(ctx, sealed)(updateIndexes, func(updateIndex int, data []byte) error {
-		return sum.addUpdate(sealed, updateIndex, data, isSampled[updateIndex])
-	})
+	for _, byteCount := range bodyBytes {
+		totalBytes += byteCount
+	}
+	partCount := max(1, min(totalBytes/minPartBytes, partsPerCore*int(r.coreCount)))
+	var mutex sync.Mutex
+	var missing, corrupt []int
+	parts, partContext := errgroup.WithContext(ctx)
+	parts.SetLimit(int(r.coreCount))
+	for partIndexes := range slices.Chunk(updateIndexes, len(updateIndexes)/partCount+1) {
+		parts.Go(func() error {
+			part := &sliceSum{seeds: seedSums{}}
+			partMissing, partCorrupt, err := r.newUpdateReader(partContext, sealed)(partIndexes, func(updateIndex int, data []byte) error {
+				return part.addUpdate(sealed, updateIndex, data, isSummed[sealed.updates[updateIndex].Group], isSampled[updateIndex])
+			})
+			mutex.Lock()
+			defer mutex.Unlock()
+			sum.addPart(part)
+			missing, corrupt = append(missing, partMissing...), append(corrupt, partCorrupt...)
+			return err
+		})
+	}
+	err := parts.Wait()
 	if err == nil && !sealed.isDiscardAllowed() {
 		err = checkPayloads(missing, corrupt)
 	}
@@ -138,16 +188,10 @@ func (e *sealedEpoch) selectSamples(updateIndexes []int) map[int]bool {
 	return isSampled
 }
 
-func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, data []byte, isSampled bool) error {
-	group, modelBytes := sealed.updates[updateIndex].Group, sealed.plan.CountDeltaSumBytes()
+func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, data []byte, isSummed, isSampled bool) error {
 	return sealed.visitUpdate(updateIndex, data, func(update *task.Update) {
-		sum := s.seeds.getSum(group)
-		isFirstUpdate := !sum.holdsDeltas && len(sum.deferredUpdates) == 0
-		if isFirstUpdate && modelBytes <= min(s.freeModelBytes, s.updateCounts[group]*len(data)) {
-			sum.holdsDeltas = true
-			s.freeModelBytes -= modelBytes
-		}
-		if sum.holdsDeltas {
+		sum := s.seeds.getSum(sealed.updates[updateIndex].Group)
+		if isSummed {
 			sum.addDelta(sealed, updateIndex, update)
 		} else {
 			sum.deferredUpdates = append(sum.deferredUpdates, updateIndex)
@@ -160,13 +204,18 @@ func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, data []byte, 
 	})
 }
 
+// needsSummation reports whether the payloads of the deferred updates are no smaller than their sum. s may be nil.
+func (s *seedSum) needsSummation(sealed *sealedEpoch) bool {
+	return s != nil && s.deferredBytes >= sealed.plan.CountDeltaSumBytes()
+}
+
 // encodePartialSum includes the deferred updates as payloads or as their sum, whichever is smaller. It does not modify s.
 func (s *seedSum) encodePartialSum(sealed *sealedEpoch, readUpdates updateReader) (*epochpb.PartialSum, error) {
 	total := &seedSum{tally: proto.CloneOf(s.tally), vectors: maps.Clone(s.vectors)}
 	partial := &epochpb.PartialSum{Tally: total.tally, Vectors: map[string][]byte{}, Payloads: map[uint32][]byte{}}
 	if len(s.deferredUpdates) > 0 {
 		missing, corrupt, err := readUpdates(s.deferredUpdates, func(updateIndex int, data []byte) error {
-			if s.deferredBytes < sealed.plan.CountDeltaSumBytes() {
+			if !s.needsSummation(sealed) {
 				partial.Payloads[uint32(updateIndex)] = data // The owner verifies it.
 				return nil
 			}
@@ -200,10 +249,13 @@ func (r *Runner) handleGetPartialSums(ctx context.Context, _ uint64, request *ep
 	if err != nil {
 		return nil, err
 	}
-	if err := r.summing.Acquire(ctx, 1); err != nil {
-		return nil, err
+	// A reply that is ready, or only forwards payloads, does not wait behind a summation.
+	if slices.ContainsFunc(request.Seeds, func(seed uint64) bool { return slice.seeds[seed].needsSummation(sealed) }) {
+		if err := r.summing.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer r.summing.Release(1)
 	}
-	defer r.summing.Release(1)
 	return slice.encodePartialSums(sealed, request, r.newUpdateReader(ctx, sealed))
 }
 

@@ -51,15 +51,18 @@ func sumTestSlice(t *testing.T, maxModelCount, parameterCount int) *testSlice {
 		builder.AddFloats("w", []int{parameterCount}, delta, tensor.I8)
 		builder.AddFloats(api.SignatureTensor, []int{testSignatureSize}, slices.Repeat([]float32{1}, testSignatureSize), tensor.F32)
 		indexes, s.bodies = append(indexes, index), append(s.bodies, builder.Encode())
-		s.sealed.view.SealedUpdates = append(s.sealed.view.SealedUpdates, &ledgerpb.Update{BodyDigest: ComputeBodyDigest(s.bodies[index])})
+		s.sealed.view.SealedUpdates = append(s.sealed.view.SealedUpdates, &ledgerpb.Update{BodyDigest: ComputeBodyDigest(s.bodies[index]), BodyBytes: uint32(len(s.bodies[index]))})
 		s.sealed.updates = append(s.sealed.updates, grouping.Update{Outcome: grouping.Outcome{Group: uint64(index%3 + 1)}, Balance: grouping.BalanceOne, DeltaNorm: 1})
 	}
 	state := engine.NewState(grouping.DefaultConfig(), engine.GetLayout(parsed), engine.Values(parsed.InitialParameters), 1)
-	s.sliceSum = newSliceSum(s.sealed, indexes, 0)
+	s.sliceSum, s.sealed.slices = &sliceSum{seeds: seedSums{}}, map[uint64][]int{1: indexes}
+	s.sealed.bodyBytes = s.sealed.measureBodies()
 	s.sealed.plan, s.sealed.sums = state.PlanEpoch(s.sealed.updates, nil, 0), map[uint64]*sliceSum{1: s.sliceSum}
-	s.freeModelBytes = maxModelCount * s.sealed.plan.CountDeltaSumBytes()
+	isSummed := s.sealed.selectSummedGroups(1, maxModelCount*s.sealed.plan.CountDeltaSumBytes())
 	for index, body := range s.bodies {
-		require.NoError(t, s.addUpdate(s.sealed, index, body, false))
+		part := &sliceSum{seeds: seedSums{}}
+		require.NoError(t, part.addUpdate(s.sealed, index, body, isSummed[s.sealed.updates[index].Group], false))
+		s.addPart(part)
 		s.sealed.plan.AddDelta(s.expected.getVectors(s.sealed.updates[index].Group), index, require.Value(parsed.ParseUpdate(body)))
 	}
 	return s
