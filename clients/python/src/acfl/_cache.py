@@ -10,7 +10,7 @@ _logger = logging.getLogger("acfl")
 
 CACHE_NAMES = ("reference", "frozen", "base", "signature", "deployment")
 # SQLite refuses a value of more than 10**9 bytes, and copies each value in memory.
-_PART_BYTES = 32 << 20
+_PART_BYTES = 4 << 20
 
 
 class Cache:

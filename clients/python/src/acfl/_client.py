@@ -18,7 +18,7 @@ import numpy as np
 
 from acfl._cache import CACHE_NAMES, Cache
 from acfl._cluster import Cluster
-from acfl._deployment import Deployment, read_deployment, write_deployment
+from acfl._deployment import Deployment, copy_deployment, read_deployment, write_deployment
 from acfl._encoding import Encoding, Parameters, encode_signature
 from acfl._errors import AcflError, RefusedError, UnavailableError
 from acfl._evaluation import EvaluateFunction, EvaluationRequest, compute_loss
@@ -37,14 +37,8 @@ _ModelType = TypeVar("_ModelType", bound="Model")
 _logger = logging.getLogger("acfl")
 
 _OUTBOX_KEYS = ("outbox.sequence", "outbox.ticket", "outbox.example_count", "outbox.body")
-_TASK_KEYS = (
-    *_OUTBOX_KEYS,
-    "min_version",
-    "received",
-    "local_tensors",
-    "ask_after",
-    "refreshed_at",
-)
+_HINT_KEYS = ("ask_after", "refreshed_at", "initial_loss")
+_TASK_KEYS = (*_OUTBOX_KEYS, *_HINT_KEYS, "min_version", "received", "local_tensors")
 _MAX_RENUMBERING_COUNT = 3
 # The number of check-ins of one call that accept a training URL.
 _MAX_OFFER_COUNT = 2
@@ -164,7 +158,10 @@ class Client:
         self._invitation = ""
         self._use_model_urls = use_model_urls
         self._last_model: Model | None = None
-        self._state = State(state_file)
+        # Large pages halve the time to store a large model, but enlarge every small write.
+        self._state = State(
+            state_file, 16384 if task.select_default_encoding() == "packed" else 4096
+        )
         self._schedule = Schedule(self._state, clock)
         self._cache = Cache(self._state, task.task_id)
         self._download_cache = None if state_file is None else self._cache
@@ -189,7 +186,7 @@ class Client:
 
     def get_reference(self) -> Reference:
         """Return the reference model and the sketch, which are downloaded once for each task."""
-        return self.cluster.shared_bodies.get_reference(self._download_cache).create_copy()
+        return self._get_shared_reference().create_copy()
 
     def ask_to_train(self, has_held_out_data: Callable[[], bool] = lambda: False) -> Answer:
         """Ask whether to train now, before computing a signature. Call resume_upload first.
@@ -389,13 +386,14 @@ class Client:
     def save_local_tensors(self, tensors: Parameters) -> None:
         """Store tensors that never leave the device. They replace the deployed model's too."""
         self._write_local_tensors(tensors)
-        if (deployment := self.load_deployment()) is not None:
+        if (deployment := self._read_deployment()) is not None:
             parameters = {**deployment.parameters, **tensors}
             self._save_deployment(replace(deployment, parameters=parameters))
 
     def load_deployment(self) -> Deployment | None:
         """Return the model that the last round selected, or None before the first of this task."""
-        return read_deployment(self._cache, self._get_frozen_tensors())
+        deployment = self._read_deployment()
+        return deployment and copy_deployment(deployment)
 
     def load_signature(self, fingerprint: str) -> Signature | None:
         """Return the signature of the last save_signature call, if it had this fingerprint."""
@@ -424,6 +422,12 @@ class Client:
 
     def _write_local_tensors(self, tensors: Parameters) -> None:
         self._state.set_values({"local_tensors": encode_tensors(tensors)})
+
+    def _get_shared_reference(self) -> Reference:
+        return self.cluster.shared_bodies.get_reference(self._download_cache)
+
+    def _read_deployment(self) -> Deployment | None:
+        return read_deployment(self._cache, self._get_frozen_tensors())
 
     def _get_frozen_tensors(self) -> Parameters:
         return self.cluster.shared_bodies.get_frozen_tensors(self._download_cache)

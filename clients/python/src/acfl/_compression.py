@@ -4,12 +4,10 @@ import gzip
 import io
 import math
 import zlib
-from array import array
-from itertools import cycle
 
 import numpy as np
 
-from acfl._chacha import SEED_BYTES, generate_values
+from acfl._chacha import SEED_BYTES, generate_batches
 from acfl._encoding import Parameters
 from acfl._packing import get_bytes
 from acfl._safetensors import Array, decode_tensors, encode_tensors
@@ -40,13 +38,18 @@ def expand_reference(task: Task, body: bytes) -> bytes:
         return body
     length = task.count_parameters()
     parameters = _decode_planes(tensors, "__parameter_plane__.", length)
-    scales = _decode_planes(tensors, "__scale_plane__.", length)
-    random_values = generate_values(_decompress_tensor(tensors, _SEED_TENSOR, SEED_BYTES), length)
-    vectors = {
-        "": parameters,
-        WEIGHT_PREFIX: np.where(random_values & 1, -scales, scales),
-        BUCKET_PREFIX: _shuffle_buckets(random_values >> 1, task.signature_size),
-    }
+    weights = _decode_planes(tensors, "__scale_plane__.", length)
+    if not 1 <= task.signature_size <= _MAX_SIGNATURE_SIZE:
+        raise ValueError(
+            f"signature_size {task.signature_size} is outside [1, {_MAX_SIGNATURE_SIZE}]"
+        )
+    buckets, start = np.resize(np.arange(task.signature_size, dtype=np.uint16), length), 0
+    for values in generate_batches(_decompress_tensor(tensors, _SEED_TENSOR, SEED_BYTES), length):
+        # The lowest bit of a value negates its weight.
+        weights.view("<u4")[start : start + len(values)] ^= values.astype(np.uint32) << 31
+        _shuffle_buckets(buckets, start, values >> 1)
+        start += len(values)
+    vectors = {"": parameters, WEIGHT_PREFIX: weights, BUCKET_PREFIX: buckets}
     expanded, end = {}, 0
     for schema in task.tensors:
         if schema.trainable:
@@ -56,23 +59,32 @@ def expand_reference(task: Task, body: bytes) -> bytes:
     return encode_tensors(expanded)
 
 
-def _shuffle_buckets(random_values: Array, signature_size: int) -> Array:
-    if not 1 <= signature_size <= _MAX_SIGNATURE_SIZE:
-        raise ValueError(f"signature_size {signature_size} is outside [1, {_MAX_SIGNATURE_SIZE}]")
-    other_indices = random_values % np.arange(1, len(random_values) + 1, dtype=np.uint64)
-    buckets = array("H", bytes(2 * len(random_values)))
-    for index, (other, bucket) in enumerate(zip(other_indices.data, cycle(range(signature_size)))):
-        buckets[index] = buckets[other]
-        buckets[other] = bucket
-    return np.frombuffer(buckets, np.uint16)
+def _shuffle_buckets(buckets: Array, start: int, random_values: Array) -> None:
+    """Do the steps of a Fisher-Yates shuffle from index start on, one for each random value.
+
+    A step commutes with all earlier ones of the batch if it is the first to select its other
+    index, and that index precedes start. Nearly all do, and are done at once.
+    """
+    steps = np.arange(start, start + len(random_values), dtype=np.uint64)
+    pairs = np.sort((random_values % (steps + 1)) << 32 | steps).astype(np.int64)
+    others, indices = pairs >> 32, pairs & 0xFFFFFFFF
+    is_first = (np.diff(others, prepend=-1) != 0) & (others < start)
+    first_others, first_indices = others[is_first], indices[is_first]
+    buckets[first_others], buckets[first_indices] = buckets[first_indices], buckets[first_others]
+    view = buckets.data
+    for index, other in sorted(
+        zip(indices[~is_first].tolist(), others[~is_first].tolist(), strict=True)
+    ):
+        view[index], view[other] = view[other], view[index]
 
 
 def _decode_planes(tensors: Parameters, prefix: str, length: int) -> Array:
-    planes = [
-        np.frombuffer(_decompress_tensor(tensors, f"{prefix}{index}", length), np.uint8)
-        for index in range(_PLANE_COUNT)
-    ]
-    return np.stack(planes, axis=1).view("<f4").reshape(-1)
+    planes = np.empty((length, _PLANE_COUNT), np.uint8)
+    for index in range(_PLANE_COUNT):
+        planes[:, index] = np.frombuffer(
+            _decompress_tensor(tensors, f"{prefix}{index}", length), np.uint8
+        )
+    return planes.view("<f4").reshape(-1)
 
 
 def _decompress_tensor(tensors: Parameters, name: str, length: int) -> bytes:

@@ -2,7 +2,7 @@
 
 import json
 import os
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from acfl._cache import Cache
 from acfl._decision import ModelSource
@@ -43,12 +43,18 @@ def load_deployment(state_file: str | os.PathLike[str]) -> Deployment | None:
     try:
         cache = Cache(state, state.get_value("task_id", ""))
         frozen_body = cache.load_body("frozen")
-        return read_deployment(cache, decode_tensors(frozen_body)[0] if frozen_body else {})
+        deployment = read_deployment(cache, decode_tensors(frozen_body)[0] if frozen_body else {})
+        return deployment and copy_deployment(deployment)
     finally:
         state.close()
 
 
+def copy_deployment(deployment: Deployment) -> Deployment:
+    return replace(deployment, parameters=copy_parameters(deployment.parameters))
+
+
 def read_deployment(cache: Cache, frozen: Parameters) -> Deployment | None:
+    """Return the stored model, which must not be modified."""
     entry = cache.get_fingerprint("deployment")
     if entry is None or (body := cache.load_body("deployment", entry)) is None:
         return None
@@ -56,7 +62,7 @@ def read_deployment(cache: Cache, frozen: Parameters) -> Deployment | None:
     tensors, names = {**frozen, **tensors}, json.loads(metadata["names"])
     if missing_names := set(names.values()) - tensors.keys():
         raise AcflError(f"state_file lacks the frozen tensors {sorted(missing_names)}; run a round")
-    parameters = copy_parameters({alias: tensors[name] for alias, name in names.items()})
+    parameters = {alias: tensors[name] for alias, name in names.items()}
     return Deployment("incumbent", entry, parameters, float(metadata["excess"]))
 
 

@@ -13,7 +13,7 @@ from acfl._connection import Connection
 from acfl._encoding import Parameters
 from acfl._errors import RefusedError, UnavailableError
 from acfl._models import parse_model_paths
-from acfl._parameters import copy_parameters
+from acfl._parameters import are_models_equal, isolate_parameters
 
 EvaluateFunction = Callable[[Parameters], float | None]
 """Returns a model's mean loss on the device's held-out data, or None if it has none."""
@@ -66,10 +66,28 @@ class EvaluationRequest:
             _logger.info("omitting the report of held-out losses: %s", error)
 
 
+class LossCache:
+    """Evaluates each distinct model once. It keeps the models, which must not be modified."""
+
+    def __init__(self, evaluate: EvaluateFunction) -> None:
+        self.evaluate = evaluate
+        self._entries: list[tuple[Parameters, float | None]] = []
+
+    def record_loss(self, parameters: Parameters, loss: float | None) -> None:
+        self._entries.append((parameters, loss))
+
+    def measure_loss(self, parameters: Parameters) -> float | None:
+        for model, loss in self._entries:
+            if are_models_equal(model, parameters):
+                return loss
+        self.record_loss(parameters, loss := compute_loss(self.evaluate, parameters))
+        return loss
+
+
 @disable_autocast_cache()
 def compute_loss(evaluate: EvaluateFunction, parameters: Parameters) -> float | None:
-    """Call evaluate on a copy of parameters."""
-    loss = evaluate(copy_parameters(parameters))
+    """Call evaluate so that it cannot modify parameters."""
+    loss = evaluate(isolate_parameters(evaluate, parameters))
     return None if loss is None else float(loss)
 
 

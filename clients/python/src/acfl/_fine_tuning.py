@@ -49,7 +49,7 @@ def fine_tune(
         raise ValueError(f"max_pass_count is {max_pass_count}, expected at least 0")
     config = {} if config is None else config
     with learner.preserve_model():
-        loss = evaluate_copy(learner, parameters, config)
+        loss = evaluate_copy(learner.evaluate, parameters, config)
         model = PersonalModel(loss, 0, copy_parameters(parameters))
         with learner.isolate_training():
             while model.loss is not None and model.pass_count < max_pass_count:
@@ -58,7 +58,7 @@ def fine_tune(
                     break
                 model = next_model
         if model.loss is not None and math.isfinite(model.loss):
-            loss = evaluate_copy(learner, model.parameters, config)
+            loss = evaluate_copy(learner.evaluate, model.parameters, config)
             if loss is not None and not loss <= model.loss + _LOSS_TOLERANCE * abs(model.loss):
                 raise ValueError(
                     f"a rejected pass raised the loss of the result from {model.loss} to {loss}; "
@@ -77,7 +77,7 @@ def _run_pass(learner: Learner, start: PersonalModel, config: Any) -> PersonalMo
         candidate: Parameters = trained
         if fraction < 1:
             candidate = interpolate_parameters(start.parameters, trained, fraction)
-        loss = evaluate_copy(learner, candidate, config)
+        loss = evaluate_copy(learner.evaluate, candidate, config)
         if loss is not None and -math.inf < loss < best_loss:
             best, best_loss = PersonalModel(loss, start.pass_count + 1, candidate), loss
         elif best is not start:

@@ -1,13 +1,13 @@
 """The interface of a device's model and data, and the calls that isolate its memory."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import AbstractContextManager, nullcontext
 from typing import Any
 
+from acfl._autocast import disable_autocast_cache
 from acfl._encoding import Parameters
-from acfl._evaluation import compute_loss
-from acfl._parameters import copy_parameters
+from acfl._parameters import isolate_parameters
 from acfl._report import Metrics
 from acfl._safetensors import convert_array
 from acfl._signature import Reference, Signature
@@ -53,6 +53,12 @@ class Learner(ABC):
         """
         return self.evaluate(parameters, config)
 
+    def _evaluate_both(
+        self, parameters: Parameters, config: Any
+    ) -> tuple[float | None, float | None]:
+        """Return the results of evaluate and evaluate_all_data. Both must be read-only."""
+        raise NotImplementedError
+
     def compute_metrics(
         self, parameters: Parameters, config: Any, names: Collection[str]
     ) -> Metrics:
@@ -83,11 +89,15 @@ class Learner(ABC):
 # A read-only flag would not replace these copies, because torch.from_numpy ignores it.
 def train_copy(learner: Learner, parameters: Parameters, config: Any) -> tuple[Parameters, int]:
     """Call learner.train. Neither parameters nor the result shares memory with learner."""
-    trained, example_count = learner.train(copy_parameters(parameters), config)
+    trained, example_count = learner.train(isolate_parameters(learner.train, parameters), config)
     arrays = {name: convert_array(name, values) for name, values in trained.items()}
-    return copy_parameters(arrays), example_count
+    return isolate_parameters(learner.train, arrays), example_count
 
 
-def evaluate_copy(learner: Learner, parameters: Parameters, config: Any) -> float | None:
-    """Call learner.evaluate on a copy of parameters."""
-    return compute_loss(lambda model: learner.evaluate(model, config), parameters)
+@disable_autocast_cache()
+def evaluate_copy(
+    evaluate: Callable[[Parameters, Any], float | None], parameters: Parameters, config: Any
+) -> float | None:
+    """Call an evaluation method of a learner so that it cannot modify parameters."""
+    loss = evaluate(isolate_parameters(evaluate, parameters), config)
+    return None if loss is None else float(loss)

@@ -19,7 +19,7 @@ class LocalTensors:
 
     def __init__(self, client: Client, names: Collection[str]) -> None:
         self._client = client
-        reference = client.get_reference().parameters if names else {}
+        reference = client._get_shared_reference().parameters if names else {}
         self._initial = {name: reference[name] for name in names}
         self._stored = client.load_local_tensors() if names else {}
         # Any local tensor can be a running statistic.

@@ -1,6 +1,7 @@
 """A client's side of pacing: invitations, deferrals and the two times that they need."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from urllib.parse import quote, urlencode
 
@@ -71,8 +72,12 @@ class Schedule:
         ask_after = int(self._clock() + min(seconds, _REFRESH_INTERVAL_SECONDS))
         self._state.update_values({"ask_after": ask_after})
 
-    def record_refresh(self) -> None:
-        self._state.update_values({"refreshed_at": int(self._clock())})
+    @contextmanager
+    def record_refresh(self) -> Iterator[None]:
+        """Store refreshed_at with the first write of the block, or else after the block."""
+        self._state.stage_values({"refreshed_at": int(self._clock())})
+        yield
+        self._state.update_values({})
 
     def accept_deferral(self, reply: httpx.Response, has_held_out_data: Callable[[], bool]) -> bool:
         """Store any Retry-After of reply, and report whether the client must refresh its model."""

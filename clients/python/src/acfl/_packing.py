@@ -23,6 +23,8 @@ _MIN_BLOCK_LENGTH, _DEFAULT_BLOCK_LENGTH, _MAX_BLOCK_LENGTH = 32, 128, 1024
 # The variance that rounding may add, relative to the weighted sum of squares of the deltas.
 _MAX_NOISE_SHARE = 0.15
 _MIN_MAGNITUDE = 1e-18
+# The temporary arrays of this many values stay in the cache.
+_BATCH_LENGTH = 1 << 16
 _MAX_GAIN_EXPONENT, _GAIN_SEARCH_STEP_COUNT = 64, 13
 
 
@@ -99,9 +101,14 @@ class _Blocks:
 
     def __init__(self, delta: NDArray[np.float32]) -> None:
         self._length, block_length = delta.size, _select_block_length(delta.shape)
-        padded = np.pad(delta.reshape(-1), (0, -delta.size % block_length))
+        padding = -delta.size % block_length
+        padded = np.pad(delta.reshape(-1), (0, padding)) if padding else delta
         self._values = padded.reshape(-1, block_length)
-        magnitudes = np.abs(self._values).max(axis=1).astype(np.float64)
+        self._batch_block_count = _BATCH_LENGTH // block_length
+        batches = _split_batches(self._values, self._batch_block_count)
+        magnitudes = np.concatenate(
+            [_compute_magnitudes(batch) for batch in batches], dtype=np.float64
+        )
         self._magnitudes = np.where(magnitudes < _MIN_MAGNITUDE, 0, magnitudes)
         self._nonzero_indices = np.flatnonzero(self._magnitudes)
         magnitudes = magnitudes[self._nonzero_indices]
@@ -129,10 +136,11 @@ class _Blocks:
             limits[indices] = limit
             scales.append(_round_up(self._magnitudes[indices] / limit / probabilities[is_selected]))
             steps = (scales[-1] * probabilities[is_selected]).astype(np.float32)
-            digits = self._values[indices] / steps[:, None]
-            digits += random.random(digits.shape, dtype=np.float32)
-            digits += limit
-            data.append(self._encode_digits(digits.astype(np.uint8), indices, limit))
+            for batch in _split_batches(np.arange(len(indices)), self._batch_block_count):
+                digits = self._values[indices[batch]]
+                digits /= steps[batch, None]
+                digits += _draw_offsets(random, digits.size, limit).reshape(digits.shape)
+                data.append(self._encode_digits(digits.astype(np.uint8), indices[batch], limit))
         return {
             _LIMITS_PREFIX + name: limits,
             SCALE_PREFIX + name: BFloat16.from_float32(np.concatenate(scales)),
@@ -157,6 +165,25 @@ def get_bytes(name: str, tensors: Parameters) -> Array:
     if tensors[name].dtype != np.uint8:
         raise ValueError(f"tensor {name!r} has dtype {tensors[name].dtype}, expected U8")
     return tensors[name].reshape(-1)
+
+
+def _split_batches(values: Array, batch_length: int) -> list[Array]:
+    """Return at least one batch."""
+    return np.split(values, range(batch_length, len(values), batch_length))
+
+
+def _compute_magnitudes(blocks: Array) -> Array:
+    # The bits of magnitudes have the same order, and reduceat has less overhead per row than max.
+    bits = blocks.reshape(-1).view(np.int32) & 0x7FFFFFFF
+    return np.maximum.reduceat(bits, np.arange(0, len(bits), blocks.shape[1])).view(np.float32)
+
+
+def _draw_offsets(random: np.random.Generator, count: int, limit: int) -> Array:
+    """Return uniform values between limit and limit + 1, from 16 random bits each."""
+    bits = random.bit_generator.random_raw(-(-count // 4)).view(np.uint16)[:count]
+    offsets: Array = np.multiply(bits, np.float32(2**-16), dtype=np.float32)
+    offsets += np.float32(limit + 2**-17)
+    return offsets
 
 
 def _count_bytes(indices: Array, length: int, block_length: int, digit_count: int) -> int:

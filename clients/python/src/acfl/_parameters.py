@@ -1,7 +1,9 @@
 """Arithmetic on a model's tensors."""
 
-from collections.abc import Iterable
-from weakref import WeakValueDictionary
+from collections.abc import Callable, Iterable
+from types import FunctionType
+from typing import Any, TypeVar
+from weakref import WeakSet, WeakValueDictionary
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,11 +11,15 @@ from numpy.typing import NDArray
 from acfl._encoding import Parameters
 from acfl._safetensors import Array, BFloat16
 
-# A sample of this size shows at once that a typical float32 tensor is not a 16-bit one.
-_PRECISION_SAMPLE_SIZE = 64
+# A sample of this size shows at once that a typical float32 tensor is not a 16-bit one,
+# or differs from another.
+_SAMPLE_SIZE = 64
+
+_Function = TypeVar("_Function", bound=Callable[..., Any])
 
 # Arrays are not hashable, so the key is the identity of the value.
 _shared_arrays: WeakValueDictionary[int, Array] = WeakValueDictionary()
+_read_only_functions: WeakSet[Callable[..., Any]] = WeakSet()
 
 
 def share_arrays(arrays: Iterable[Array]) -> None:
@@ -35,8 +41,31 @@ def copy_parameters(parameters: Parameters) -> dict[str, Array]:
     return {name: copies.get(id(values), values) for name, values in originals.items()}
 
 
+def mark_read_only(function: _Function) -> _Function:
+    """Declare that function neither modifies its arguments nor returns memory that it reuses.
+
+    An override has no mark, so it gets copies.
+    """
+    _read_only_functions.add(function)
+    return function
+
+
+def is_read_only(function: Callable[..., Any]) -> bool:
+    function = getattr(function, "__func__", function)
+    # Another callable need not be hashable.
+    return isinstance(function, FunctionType) and function in _read_only_functions
+
+
+def isolate_parameters(function: Callable[..., Any], parameters: Parameters) -> Parameters:
+    """Return parameters as an argument or a result of function: a copy unless it is read-only."""
+    return parameters if is_read_only(function) else copy_parameters(parameters)
+
+
 def are_equal(first: Array, second: Array) -> bool:
-    return first is second or np.array_equal(first, second)
+    return first is second or (
+        np.array_equal(first.flat[:_SAMPLE_SIZE], second.flat[:_SAMPLE_SIZE])
+        and np.array_equal(first, second)
+    )
 
 
 def are_models_equal(first: Parameters, second: Parameters) -> bool:
@@ -68,7 +97,7 @@ def compute_delta(served: NDArray[np.float32], trained: NDArray[np.float32]) -> 
     dtype is unknown here. It is recognized by two facts together: the format holds every trained
     value exactly, and some element differs from served by exactly the rounding error.
     """
-    sample = trained.reshape(-1)[:_PRECISION_SAMPLE_SIZE]
+    sample = trained.reshape(-1)[:_SAMPLE_SIZE]
     for round_values in (_round_to_bfloat16, _round_to_float16):
         if all(np.array_equal(round_values(values), values) for values in (sample, trained)):
             start = round_values(served)

@@ -16,14 +16,14 @@ from acfl._decision import ModelSource
 from acfl._deployment import INITIAL_ENTRY, Deployment
 from acfl._encoding import Parameters
 from acfl._errors import AcflError, RefusedError
-from acfl._evaluation import compute_loss
+from acfl._evaluation import LossCache
 from acfl._learner import Learner, evaluate_copy, train_copy
 from acfl._local_tensors import LocalTensors
 from acfl._pacing import Answer
-from acfl._parameters import copy_parameters
+from acfl._parameters import copy_parameters, is_read_only, isolate_parameters, mark_read_only
 from acfl._report import Report
 from acfl._selection import Selection
-from acfl._signature import Signature
+from acfl._signature import Reference, Signature
 from acfl._task import Task
 
 _Result = TypeVar("_Result")
@@ -102,9 +102,17 @@ class _Round:
         self._report = report
         self._local_names = _get_local_names(client.cluster.get_task(), local_tensors)
         self._receipt: Receipt | None = None
+        self._reset_losses()
         self._losses = _Losses()
         # The model whose local tensors replace the stored ones.
         self._stored_model: Parameters | None = None
+
+    def _reset_losses(self) -> None:
+        """Forget the losses, which depend on client_config."""
+        self._settings_version = self._client.cluster.get_task().settings_version
+        self._held_out_losses, self._all_data_losses = _create_loss_caches(
+            self._client, self._learner, self._report
+        )
 
     @cached_property
     def _local(self) -> LocalTensors:
@@ -113,7 +121,7 @@ class _Round:
     @cached_property
     def _initial_model(self) -> Parameters:
         with self._report.enter_step("download"):
-            return self._client.get_reference().parameters
+            return self._client._get_shared_reference().parameters
 
     def run_steps(self) -> RoundResult:
         client = self._client
@@ -133,6 +141,8 @@ class _Round:
                 return self._keep_deployment(deferral)
             raise
         self._report.ticket = assignment._metrics_ticket
+        if assignment.task.settings_version != self._settings_version:
+            self._reset_losses()
         selection = self._create_selection(assignment)
         if assignment.ticket is not None and not assignment.deferral:
             self._train_and_upload(assignment, selection)
@@ -143,7 +153,9 @@ class _Round:
             if self._report.ticket and (names := assignment.task.metrics):
                 self._report.record_metrics(
                     lambda: self._learner.compute_metrics(
-                        copy_parameters(choice.parameters), _copy_config(client), names
+                        isolate_parameters(self._learner.compute_metrics, choice.parameters),
+                        _copy_config(client),
+                        names,
                     )
                 )
             self._load_model(choice)
@@ -151,15 +163,17 @@ class _Round:
 
     def _keep_deployment(self, answer: Answer) -> RoundResult:
         """End a deferred round that has received no model."""
-        deployment = self._client.load_deployment() or Deployment(
-            "initial", INITIAL_ENTRY, copy_parameters({**self._initial_model, **self._local.values})
+        deployment = self._client._read_deployment() or Deployment(
+            "initial", INITIAL_ENTRY, {**self._initial_model, **self._local.values}
         )
         self._load_model(deployment)
         return self._build_result(answer, deployment)
 
     def _load_model(self, deployment: Deployment) -> None:
         self._learner._last_config = _copy_config(self._client)
-        self._learner.load_model(copy_parameters(deployment.parameters))
+        self._learner.load_model(
+            isolate_parameters(self._learner.load_model, deployment.parameters)
+        )
 
     def _build_result(self, reply: Answer | Assignment, deployment: Deployment) -> RoundResult:
         return RoundResult(
@@ -168,23 +182,24 @@ class _Round:
             self._receipt,
             self._losses,
             deployment.source,
-            deployment.parameters,
+            copy_parameters(deployment.parameters),
             reply.next_upload_seconds,
             reply.deferral,
         )
 
     def _check_in(self, is_invited: bool) -> Assignment:
-        initial_model = self._initial_model
-
-        def inspect_data() -> tuple[Signature | None, bool]:
+        def inspect_data() -> tuple[Signature | None, bool, bool]:
+            initial_loss = self._all_data_losses.measure_loss(self._initial_model)
             with self._report.enter_step("signature"):
-                signature = _get_signature(self._client, self._learner) if is_invited else None
-            return signature, self._has_held_out_data()
+                signature = (
+                    _get_signature(self._client, self._learner, initial_loss)
+                    if is_invited
+                    else None
+                )
+            has_held_out_data = self._has_held_out_data()
+            return signature, has_held_out_data, has_held_out_data or initial_loss is not None
 
-        signature, has_held_out_data = self._call_learner(inspect_data)
-        is_deciding = (
-            has_held_out_data or compute_loss(self._evaluate_all_data, initial_model) is not None
-        )
+        signature, has_held_out_data, is_deciding = self._call_learner(inspect_data)
         if self._local_names and signature is not None and not is_deciding:
             raise ValueError(
                 "local_tensors needs a loss to detect a diverged training, but the learner's "
@@ -193,35 +208,32 @@ class _Round:
         # The cluster delays its releases for the reports of the devices that offer to evaluate.
         evaluate = self._evaluate_with_local_tensors if has_held_out_data else None
         with self._report.enter_step("download"):
-            return self._client.check_in(signature, evaluate, is_deciding=is_deciding)
+            assignment = self._client.check_in(signature, evaluate, is_deciding=is_deciding)
+        # The round never modifies the offer, so this frees the caller's copy of it.
+        return replace(assignment, parameters=(self._client._last_model or assignment).parameters)
 
     def _call_learner(self, function: Callable[[], _Result]) -> _Result:
         """Call function before the check-in, and again if it fails with outdated settings."""
-        settings_version = self._client.cluster.get_task().settings_version
         try:
             return function()
         except AcflError:
             raise
         except Exception:
-            if not _refresh_settings(self._client, settings_version):
+            if not _refresh_settings(self._client, self._settings_version):
                 raise
+            self._reset_losses()
             return function()
 
     def _has_held_out_data(self) -> bool:
-        loss = compute_loss(self._evaluate_with_local_tensors, self._initial_model)
+        loss = self._held_out_losses.measure_loss({**self._initial_model, **self._local.values})
         return loss is not None and not math.isnan(loss)
 
+    @mark_read_only
     def _evaluate_with_local_tensors(self, parameters: Parameters) -> float | None:
-        model = {**parameters, **copy_parameters(self._local.values)}
-        with self._report.enter_step("evaluation"):
-            return self._learner.evaluate(model, _copy_config(self._client))
-
-    def _evaluate_all_data(self, parameters: Parameters) -> float | None:
-        with self._report.enter_step("evaluation"):
-            return self._learner.evaluate_all_data(parameters, _copy_config(self._client))
+        return self._held_out_losses.evaluate({**parameters, **self._local.values})
 
     def _create_selection(self, assignment: Assignment) -> Selection:
-        selection = Selection(self._client, assignment, self._evaluate_all_data, self._local.values)
+        selection = Selection(self._client, assignment, self._all_data_losses, self._local.values)
         if self._local_names:
             stored_losses = list(selection.losses.values())
             selection.add_candidate(Deployment("initial", INITIAL_ENTRY, self._initial_model))
@@ -234,7 +246,7 @@ class _Round:
         return selection
 
     def _train_and_upload(self, assignment: Assignment, selection: Selection) -> None:
-        start, task = assignment.training_parameters, assignment.task
+        start, task = assignment._base_parameters, assignment.task
         with self._report.enter_step("training"):
             trained, example_count = self._train_model(start)
             if example_count == 0:
@@ -250,13 +262,16 @@ class _Round:
             self._losses["served"] = assignment.served_loss
         if self._losses:
             self._add_personal_model(assignment, selection, trained)
-        if self._local_names and _has_diverged(selection, served_model, trained, self._local_names):
+        if self._local_names and _has_diverged(
+            self._all_data_losses, served_model, trained, self._local_names
+        ):
             _logger.warning("discarding the trained local tensors, which double the served loss")
         else:
             self._stored_model = trained
         with self._report.enter_step("upload"):
+            # upload would otherwise require that training_parameters has been copied.
             self._receipt = self._client.upload(
-                assignment,
+                replace(assignment, _training_path=None),
                 trained,
                 example_count,
                 served_loss=self._losses.get("served"),
@@ -284,10 +299,36 @@ class _Round:
             selection.add_candidate(best)
 
     def _record_loss(self, model: Deployment) -> None:
-        with self._report.enter_step("evaluation"):
-            loss = evaluate_copy(self._learner, model.parameters, _copy_config(self._client))
-        if loss is not None:
+        if (loss := self._held_out_losses.measure_loss(model.parameters)) is not None:
             self._losses[model.source] = loss
+
+
+def _create_loss_caches(
+    client: Client, learner: Learner, report: Report
+) -> tuple[LossCache, LossCache]:
+    """Return the losses on held-out data and on all data. One evaluation gives both if it can.
+
+    Methods of _Round would form a reference cycle, which keeps a finished round's models in memory.
+    """
+
+    @mark_read_only
+    def evaluate_held_out_data(parameters: Parameters) -> float | None:
+        with report.enter_step("evaluation"):
+            return evaluate_copy(learner.evaluate, parameters, _copy_config(client))
+
+    @mark_read_only
+    def evaluate_all_data(parameters: Parameters) -> float | None:
+        with report.enter_step("evaluation"):
+            if not (is_read_only(learner.evaluate) and is_read_only(learner.evaluate_all_data)):
+                return evaluate_copy(learner.evaluate_all_data, parameters, _copy_config(client))
+            held_out_loss, loss = learner._evaluate_both(parameters, _copy_config(client))
+        held_out_losses.record_loss(parameters, held_out_loss)
+        return loss
+
+    held_out_losses = LossCache(evaluate_held_out_data)
+    if getattr(learner.evaluate_all_data, "__func__", None) is Learner.evaluate_all_data:
+        return held_out_losses, held_out_losses
+    return held_out_losses, LossCache(evaluate_all_data)
 
 
 def match_names(names: Collection[str], patterns: Iterable[str]) -> set[str]:
@@ -314,13 +355,13 @@ def _is_doubled(loss: float | None, base_loss: float | None) -> bool:
 
 
 def _has_diverged(
-    selection: Selection, served: Parameters, trained: Parameters, local_names: Collection[str]
+    losses: LossCache, served: Parameters, trained: Parameters, local_names: Collection[str]
 ) -> bool:
     """Report whether training raised the loss, and its local tensors double the served model's."""
-    served_loss = selection.measure_loss(served)
-    is_worse = _get_rank(selection.measure_loss(trained)) > _get_rank(served_loss)
+    served_loss = losses.measure_loss(served)
+    is_worse = _get_rank(losses.measure_loss(trained)) > _get_rank(served_loss)
     model = {**served, **{name: trained[name] for name in local_names}}
-    return is_worse and _is_doubled(selection.measure_loss(model), served_loss)
+    return is_worse and _is_doubled(losses.measure_loss(model), served_loss)
 
 
 def _refresh_settings(client: Client, settings_version: int) -> bool:
@@ -332,12 +373,24 @@ def _refresh_settings(client: Client, settings_version: int) -> bool:
         return False
 
 
-def _get_signature(client: Client, learner: Learner) -> Signature | None:
-    fingerprint = learner.compute_fingerprint(client.get_reference(), _copy_config(client))
+def _get_signature(
+    client: Client, learner: Learner, initial_loss: float | None
+) -> Signature | None:
+    def call_method(method: Callable[[Reference, Any], _Result]) -> _Result:
+        reference = client._get_shared_reference()
+        return method(
+            reference if is_read_only(method) else reference.create_copy(), _copy_config(client)
+        )
+
+    # TorchLearner's fingerprint costs a forward pass, which is wasted on data that keeps changing.
+    has_new_data = client._state.get_value("initial_loss") not in (None, repr(initial_loss))
+    client._state.stage_values({"initial_loss": repr(initial_loss)})
+    skips_fingerprint = has_new_data and is_read_only(learner.compute_fingerprint)
+    fingerprint = None if skips_fingerprint else call_method(learner.compute_fingerprint)
     signature = None if fingerprint is None else client.load_signature(fingerprint)
     # The cluster refuses a signature that is not finite, so a stored one would fail every round.
     if signature is None or not np.isfinite(signature).all():
-        signature = learner.compute_signature(client.get_reference(), _copy_config(client))
+        signature = call_method(learner.compute_signature)
         if signature is None:
             return None
         # The learner can reuse its array in the evaluation that precedes the check-in.

@@ -5,10 +5,10 @@ from dataclasses import replace
 
 from acfl._client import Assignment, Client
 from acfl._decision import ModelSource, select_source
-from acfl._deployment import INITIAL_ENTRY, Deployment
+from acfl._deployment import INITIAL_ENTRY, Deployment, copy_deployment
 from acfl._encoding import Parameters
 from acfl._errors import AcflError
-from acfl._evaluation import EvaluateFunction, compute_loss
+from acfl._evaluation import EvaluateFunction, LossCache
 from acfl._parameters import are_models_equal
 
 _logger = logging.getLogger("acfl")
@@ -22,34 +22,34 @@ def select_model(
     run_round does this itself. evaluate_all_data returns a model's mean loss on the device's
     training and held-out data, or None if it has none.
     """
-    selection = Selection(client, assignment, evaluate_all_data, {})
-    return selection.store_choice(selection.select_candidate())
+    selection = Selection(client, assignment, LossCache(evaluate_all_data), {})
+    return copy_deployment(selection.store_choice(selection.select_candidate()))
 
 
 class Selection:
-    """Evaluates each distinct candidate once. The incumbent has its own local tensors."""
+    """The incumbent has its own local tensors. No candidate may be modified."""
 
     def __init__(
         self,
         client: Client,
         assignment: Assignment,
-        evaluate_all_data: EvaluateFunction,
+        all_data_losses: LossCache,
         local_tensors: Parameters,
     ) -> None:
         self._client = client
-        self._evaluate_all_data = evaluate_all_data
+        self._all_data_losses = all_data_losses
         self._candidates: dict[ModelSource, Deployment] = {}
         self.losses: dict[ModelSource, float | None] = {}
         if assignment._is_incumbent_withdrawn:
             client._delete_deployment()
-        incumbent = client.load_deployment()
+        incumbent = client._read_deployment()
         self._excess = incumbent.excess if incumbent else 1.0
         if incumbent is not None:
             self.add_candidate(incumbent)
         models: list[tuple[ModelSource, str, Parameters | None]] = [
             ("served", assignment.entry, assignment.parameters),
             ("head", assignment._head_entry, client._download_head(assignment)),
-            ("initial", INITIAL_ENTRY, client.get_reference().parameters),
+            ("initial", INITIAL_ENTRY, client._get_shared_reference().parameters),
         ]
         for source, entry, parameters in models:
             if parameters is not None:
@@ -57,16 +57,10 @@ class Selection:
 
     def add_candidate(self, candidate: Deployment) -> None:
         """Add candidate, or let it replace one of its source that has a higher loss."""
-        loss = self.measure_loss(candidate.parameters)
+        loss = self._all_data_losses.measure_loss(candidate.parameters)
         other_loss = self.losses.get(candidate.source)
         if other_loss is None or (loss is not None and not other_loss <= loss):
             self._candidates[candidate.source], self.losses[candidate.source] = candidate, loss
-
-    def measure_loss(self, parameters: Parameters) -> float | None:
-        for source, candidate in self._candidates.items():
-            if are_models_equal(candidate.parameters, parameters):
-                return self.losses[source]
-        return compute_loss(self._evaluate_all_data, parameters)
 
     def select_candidate(self) -> Deployment:
         source, excess = select_source(self.losses, self._excess)
@@ -74,9 +68,8 @@ class Selection:
 
     def store_choice(self, choice: Deployment) -> Deployment:
         """Return choice once it is durable, or else a model that needs no space in the file."""
-        choice = self._write_choice(choice)
-        self._client._schedule.record_refresh()
-        return choice
+        with self._client._schedule.record_refresh():
+            return self._write_choice(choice)
 
     def _write_choice(self, choice: Deployment) -> Deployment:
         incumbent = self._candidates.get("incumbent")

@@ -23,7 +23,7 @@ _PATHS = {
 }
 # A node's limit on the size of a task.
 _MAX_BODY_BYTES = (1024 + 320) << 20
-# A round copies its model about 12 times, to isolate the learner. Larger frozen tensors are shared.
+# A round copies its model for each call of a custom learner. Larger frozen tensors are shared.
 _MAX_COPIED_FROZEN_BYTES = 16 << 20
 
 

@@ -40,9 +40,7 @@ class Reference:
         self.signature_size = task.signature_size
         self.statistic_names = [schema.name for schema in task.tensors if schema.statistic]
         self.parameters = task.decode_model({**tensors, **(frozen or {})})
-        self._buckets: Parameters = {
-            name: tensors[BUCKET_PREFIX + name].astype(np.int32, copy=False) for name in names
-        }
+        self._buckets: Parameters = {name: tensors[BUCKET_PREFIX + name] for name in names}
         self._weights: Parameters = {
             name: decode_values(WEIGHT_PREFIX + name, tensors) for name in names
         }
@@ -50,6 +48,8 @@ class Reference:
             if schema.trainable:
                 schema.validate_shape(self._weights[schema.name])
                 buckets = schema.validate_shape(self._buckets[schema.name])
+                if not np.can_cast(buckets.dtype, np.int32):
+                    raise ValueError(f"tensor {schema.name!r} has buckets of {buckets.dtype}")
                 if not 0 <= buckets.min() <= buckets.max() < task.signature_size:
                     raise ValueError(
                         f"tensor {schema.name!r} has a bucket outside [0, {task.signature_size})"
@@ -58,7 +58,7 @@ class Reference:
     @cached_property
     def buckets(self) -> Parameters:
         """For each trainable tensor, the signature index of each element."""
-        return copy_parameters(self._buckets)
+        return {name: buckets.astype(np.int32) for name, buckets in self._buckets.items()}
 
     @cached_property
     def weights(self) -> Parameters:

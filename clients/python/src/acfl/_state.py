@@ -9,6 +9,7 @@ a CRC-32 of the key and the value, since SQLite has no checksums. Version 1 lack
     received              the last Acfl-Received token
     ask_after             the Unix time before which the client sends no request
     refreshed_at          the Unix time of the device rule's last decision
+    initial_loss          the initial model's loss on the data of the last signature
     outbox.sequence, outbox.ticket, outbox.example_count, outbox.body
                           the update in flight; all four rows exist, or none does
     local_tensors         safetensors of the tensors that never leave the device
@@ -40,7 +41,7 @@ from acfl._errors import AcflError
 
 _FORMAT_VERSION = 2
 # A deletion journals a few pages of the table and its index, and one for each 1,000 that it frees.
-_MIN_RESERVE_BYTES = 128 << 10
+_MIN_RESERVE_PAGE_COUNT = 32
 _VALUE_BYTES_PER_JOURNAL_BYTE = 500
 _REPAIR_ADVICE = "delete it to continue without its pending update and local tensors"
 
@@ -52,9 +53,12 @@ class ChecksumError(AcflError):
 
 
 class State:
-    """A key-value store whose writes are atomic and durable. One process at a time opens it."""
+    """A key-value store whose writes are atomic and durable. One process at a time opens it.
 
-    def __init__(self, path: str | os.PathLike[str] | None) -> None:
+    page_bytes applies to a new file.
+    """
+
+    def __init__(self, path: str | os.PathLike[str] | None, page_bytes: int = 4096) -> None:
         self._path = path
         self._pending_values: dict[str, int | str | None] = {}
         self._reserve_path = None if path is None else Path(f"{os.path.abspath(path)}-reserve")
@@ -73,15 +77,16 @@ class State:
         self._database.text_factory = lambda text: text.decode(errors="replace")
         self._database.create_function("compute_checksum", 2, _compute_checksum)
         try:
-            self._initialize()
+            self._initialize(page_bytes)
         except (sqlite3.Error, UnicodeDecodeError, AcflError) as error:
             self.close()
             raise AcflError(f"cannot open state_file {path}: {error}") from error
 
-    def _initialize(self) -> None:
+    def _initialize(self, page_bytes: int) -> None:
         # secure_delete and journal_size_limit leave no copy of an acknowledged update on disk.
         self._database.executescript(
-            """
+            f"""
+            PRAGMA page_size = {page_bytes};
             PRAGMA locking_mode = EXCLUSIVE;
             PRAGMA synchronous = EXTRA;
             PRAGMA fullfsync = ON;
@@ -90,6 +95,8 @@ class State:
             BEGIN EXCLUSIVE;
             """
         )
+        (page_bytes,) = self._database.execute("PRAGMA page_size").fetchone()
+        self._min_reserve_bytes: int = _MIN_RESERVE_PAGE_COUNT * page_bytes
         (version,) = self._database.execute("PRAGMA user_version").fetchone()
         if not 0 <= version <= _FORMAT_VERSION:
             raise AcflError(f"its format version is {version}, expected {_FORMAT_VERSION}")
@@ -141,16 +148,20 @@ class State:
                     self._database.execute("REPLACE INTO state VALUES (?, ?, ?)", row)
         self._pending_values.clear()
 
-    def update_values(self, values: Mapping[str, int | str]) -> None:
-        """Write the values that have changed. After a failure they wait in memory for a write."""
+    def stage_values(self, values: Mapping[str, int | str]) -> None:
+        """Keep the values that have changed in memory, until the next write includes them."""
         self._pending_values |= {
             key: new for key, new in values.items() if new != self.get_value(key)
         }
+
+    def update_values(self, values: Mapping[str, int | str]) -> None:
+        """Write the values that have changed. After a failure they stay staged."""
+        self.stage_values(values)
         try:
             if self._pending_values:
                 self.set_values({})
         except AcflError as error:
-            _logger.warning("keeping %s in memory: %s", sorted(values), error)
+            _logger.warning("keeping %s in memory: %s", sorted(self._pending_values), error)
 
     def reserve_space(self, value_bytes: int) -> None:
         """Allocate the disk space that delete_values needs for values of value_bytes in total.
@@ -159,7 +170,9 @@ class State:
         """
         if self._reserve_path is not None:
             # Random bytes occupy their size on a file system that compresses.
-            content = os.urandom(_MIN_RESERVE_BYTES + value_bytes // _VALUE_BYTES_PER_JOURNAL_BYTE)
+            content = os.urandom(
+                self._min_reserve_bytes + value_bytes // _VALUE_BYTES_PER_JOURNAL_BYTE
+            )
             try:
                 self._reserve_path.write_bytes(content)
             except OSError:

@@ -21,6 +21,13 @@ def get_tensors(
     module: torch.nn.Module, task_names: Collection[str] = ()
 ) -> dict[str, torch.Tensor]:
     """Return the parameters and persistent buffers of module, by their names in a task."""
+    return _get_named_state(module, task_names)[0]
+
+
+def _get_named_state(
+    module: torch.nn.Module, task_names: Collection[str]
+) -> tuple[dict[str, torch.Tensor], dict[str, str]]:
+    """Return the tensor and the key in module.state_dict() of each name."""
     state = module.state_dict(keep_vars=True)
     for key, value in state.items():
         if not _is_dense_tensor(value):
@@ -28,7 +35,8 @@ def get_tensors(
                 f"the state_dict entry {key!r} is not a dense, initialized, unquantized tensor; "
                 "convert it, or omit it with a non-persistent buffer or a state_dict hook"
             )
-    return {name: state[key] for name, key in _map_state_keys(module, task_names).items()}
+    keys = _map_state_keys(module, state, task_names)
+    return {name: state[key] for name, key in keys.items()}, keys
 
 
 def _is_dense_tensor(value: object) -> bool:
@@ -55,7 +63,7 @@ def import_parameters(module: torch.nn.Module, parameters: Parameters) -> None:
     """Copy parameters into module, in training mode. A missing or unexpected name is an error."""
     # A task's weights are unmerged, and a layer that merged its adapter in eval() now unmerges it.
     module.train()
-    tensors, keys = get_tensors(module, parameters), _map_state_keys(module, parameters)
+    tensors, keys = _get_named_state(module, parameters)
     # A checkpoint of Hugging Face has only one name of a tied weight.
     aliases = find_aliases(
         {name: tensors[name] for name in (*parameters, *tensors) if name in keys}
@@ -88,10 +96,8 @@ def use_training_mode(module: torch.nn.Module) -> Iterator[None]:
 def preserve_module(module: torch.nn.Module) -> Iterator[None]:
     """Restore the modes, parameters and persistent buffers of module if the block raises."""
     modes = _get_modes(module)
-    keys = _map_state_keys(module, ())
-    state = {
-        keys[name]: item.detach().to("cpu", copy=True) for name, item in get_tensors(module).items()
-    }
+    tensors, keys = _get_named_state(module, ())
+    state = {keys[name]: item.detach().to("cpu", copy=True) for name, item in tensors.items()}
     try:
         yield
     except BaseException:
@@ -166,15 +172,19 @@ def _export_tensor(tensor: torch.Tensor) -> Array:
     return tensor.detach().to("cpu", dtype, copy=True).numpy(force=True)
 
 
-def _map_state_keys(module: torch.nn.Module, task_names: Collection[str]) -> dict[str, str]:
+def _map_state_keys(
+    module: torch.nn.Module, state_keys: Collection[str], task_names: Collection[str]
+) -> dict[str, str]:
     """Map tensor names to the keys of module.state_dict().
 
     A name is its key without the components that torch.compile and the parallel wrappers add at any
     depth. A task that was made from a wrapped module's file has those of its own wrappers.
     """
+    if all(key in task_names for key in state_keys):
+        return {key: key for key in state_keys}
     children = dict(module.named_modules(remove_duplicate=False))
     keys = {}
-    for key in module.state_dict():
+    for key in state_keys:
         components = key.split(".")
         unwrapped_name = ".".join(
             component

@@ -15,6 +15,7 @@ import numpy as np
 
 import acfl
 from acfl._black_box import BlackBoxLearner
+from acfl._parameters import mark_read_only
 from acfl._safetensors import Array
 
 __all__ = ["ClientAppLearner", "FlowerLearner", "NumPyClient", "encode_task"]
@@ -82,11 +83,13 @@ class _FlowerAdapter(BlackBoxLearner):
     _is_isolated = False
     _loaded_model: acfl.Parameters | None = None
 
+    @mark_read_only
     def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
         self._last_config = config
         loss, example_count, _ = self._run_evaluation(parameters, config)
         return float(loss) if example_count > 0 else None
 
+    @mark_read_only
     def compute_metrics(
         self, parameters: acfl.Parameters, config: Any, names: Collection[str]
     ) -> acfl.Metrics:
@@ -179,6 +182,7 @@ class FlowerLearner(_FlowerAdapter):
             # The method can expect another type, such as a state_dict.
             _logger.warning("set_parameters(arrays) raised %r; load result.parameters", error)
 
+    @mark_read_only
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
         client = _adapt_client(self._create_client()) if self._is_isolated else self._numpy_client
         arrays = _convert_to_arrays(parameters)

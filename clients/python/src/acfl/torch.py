@@ -5,7 +5,6 @@ import logging
 import math
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager
-from itertools import chain
 from numbers import Real
 from typing import Any
 
@@ -14,6 +13,7 @@ import torch
 
 import acfl
 from acfl._autocast import disable_autocast_cache
+from acfl._parameters import isolate_parameters, mark_read_only
 from acfl._round import match_names
 from acfl._torch_adam import prepare_optimizer
 from acfl._torch_losses import (
@@ -153,6 +153,7 @@ class TorchLearner(acfl.Learner):
         self._create_optimizer = create_optimizer
         self._metrics_function = metrics_function
 
+    @mark_read_only
     @disable_autocast_cache()
     def compute_fingerprint(self, reference: acfl.Reference, config: Any) -> str | None:
         """Return a digest of the sorted losses of the training examples under the probe model.
@@ -172,12 +173,13 @@ class TorchLearner(acfl.Learner):
         losses = np.sort(torch.cat(batch_losses).cpu().numpy())
         return hashlib.sha256(losses.tobytes()).hexdigest() if np.isfinite(losses).all() else None
 
+    @mark_read_only
     @disable_autocast_cache()
     def compute_signature(self, reference: acfl.Reference, config: Any) -> acfl.Signature | None:
         with use_training_mode(self._module):
             import_parameters(self._module, reference.parameters)
             tensors = get_tensors(self._module, reference.parameters)
-            trainable = {name: tensors[name] for name in reference.buckets}
+            trainable = {name: tensors[name] for name in reference._buckets}
             gradient = compute_mean_gradient(
                 self._module, self._loss_function, self._training_batches, trainable
             )
@@ -190,6 +192,7 @@ class TorchLearner(acfl.Learner):
                 )
         return None if gradient is None else reference.compute_signature(gradient)
 
+    @mark_read_only
     @disable_autocast_cache()
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
         learning_rate, epoch_count = self._parse_config(config)
@@ -208,16 +211,28 @@ class TorchLearner(acfl.Learner):
                 torch.autograd.backward(losses.float().sum() / example_count)
                 optimizer.step()
                 total_count += example_count
+        optimizer.zero_grad()
         # After a few batches, the moving averages are still near the served statistics.
         estimate_statistics(self._module, self._loss_function, self._training_batches)
         return export_trained_parameters(self._module, parameters), total_count
 
+    @mark_read_only
     def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
-        return self._compute_mean_loss(parameters, self._held_out_batches)
+        return self._compute_mean_losses(parameters, self._held_out_batches)[0]
 
+    @mark_read_only
     def evaluate_all_data(self, parameters: acfl.Parameters, config: Any) -> float | None:
-        return self._compute_mean_loss(parameters, self._training_batches, self._held_out_batches)
+        return self._evaluate_both(parameters, config)[1]
 
+    def _evaluate_both(
+        self, parameters: acfl.Parameters, config: Any
+    ) -> tuple[float | None, float | None]:
+        held_out_loss, loss = self._compute_mean_losses(
+            parameters, self._held_out_batches, self._training_batches
+        )
+        return held_out_loss, loss
+
+    @mark_read_only
     def compute_metrics(
         self, parameters: acfl.Parameters, config: Any, names: Collection[str]
     ) -> acfl.Metrics:
@@ -231,16 +246,18 @@ class TorchLearner(acfl.Learner):
                     metrics[name] = total + values.float().sum().item(), count + values.numel()
         return metrics
 
-    def _compute_mean_loss(
+    def _compute_mean_losses(
         self, parameters: acfl.Parameters, *datasets: Iterable[Any]
-    ) -> float | None:
-        total_loss, total_count = 0.0, 0
+    ) -> list[float | None]:
+        """Return the mean loss over the first dataset, over the first two, and so on."""
+        total_loss, total_count, means = 0.0, 0, []
         with self._use_model(parameters):
-            batches = chain(*datasets)
-            for losses, example_count in compute_losses(self._module, self._loss_function, batches):
-                total_loss += losses.float().sum().item()
-                total_count += example_count
-        return total_loss / total_count if total_count else None
+            for batches in datasets:
+                for losses, count in compute_losses(self._module, self._loss_function, batches):
+                    total_loss += losses.float().sum().item()
+                    total_count += count
+                means.append(total_loss / total_count if total_count else None)
+        return means
 
     @contextmanager
     def _use_model(self, parameters: acfl.Parameters) -> Iterator[None]:
@@ -248,9 +265,10 @@ class TorchLearner(acfl.Learner):
         with disable_autocast_cache(), torch.no_grad(), torch.random.fork_rng(devices=[]):
             # Every model gets the same shuffling and random masks, so losses are comparable.
             torch.default_generator.manual_seed(0)
-            self.load_model(parameters)
+            self.load_model(isolate_parameters(self.load_model, parameters))
             yield
 
+    @mark_read_only
     @disable_autocast_cache()
     def load_model(self, parameters: acfl.Parameters) -> None:
         import_parameters(self._module, parameters)
