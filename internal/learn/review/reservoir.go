@@ -45,6 +45,8 @@ type groupSample struct {
 	splitNeighborRevisions map[uint64]uint64
 	// screenedCount is the arrivalCount when the latest members were last searched.
 	screenedCount int
+	// searchYield is the running mean of the splits and pending splits that a search adds.
+	searchYield float64
 	// mergeOption is nil unless the last pair test kept the group and had a neighbor.
 	mergeOption *mergeOption
 	// evictionRate is the running mean of the members evicted from this sample for each of its reports.

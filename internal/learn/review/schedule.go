@@ -119,7 +119,11 @@ func (r *round) measureFullSearchUrgency(group *grouping.Seed) float64 {
 	sample := r.getSample(group.ID)
 	urgency := r.measureUrgency(sample, sample.search, r.newTestRecord(group, nil), searchGrowth)
 	if count := len(sample.members); count > sample.search.memberCount && count <= maxSmallSampleClients {
-		return max(urgency, 1)
+		urgency = max(urgency, 1)
+	}
+	// Under load more searches are due than the work allows, and nearly all find nothing.
+	if urgency >= 1 {
+		urgency *= 1 + sample.searchYield
 	}
 	return urgency
 }

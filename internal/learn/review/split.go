@@ -30,6 +30,10 @@ func (r *round) searchGroup(group *grouping.Seed) {
 	r.refreshSample(group)
 	sample.search = r.newTestRecord(group, nil)
 	var decided []*member
+	formerCount := len(r.splits) + len(r.pendingSplits)
+	defer func() {
+		sample.searchYield = (sample.searchYield + float64(len(r.splits)+len(r.pendingSplits)-formerCount)) / 2
+	}()
 	for _, found := range r.searchSample(sample, len(sample.members)) {
 		inside := found.listInside()
 		switch {
