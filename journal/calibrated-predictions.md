@@ -77,3 +77,8 @@ Nor is a large group given a lower cost. A generated variety of 200 clients at 0
 
 No rule on signatures was deleted. Those on crossed candidates and on sparse features are all that a task without loss reports has, and calibration needs a day and four wrong splits.
 The refutation of a single trained group stays too, since it concerns one direction and needs no other group.
+
+## The three groups that stay with few reporters
+
+A later run of Few reporters, with seed 9, ended with three extra groups of 33 to 40 clients. Their last measured gains were 0.037 ± 0.007, 0.009 ± 0.015 and -0.005 ± 0.005, the last from a measurement that began at hour 15.
+Faint dialects measure -0.03 to 0.06 at that stage, so a rule that merged these would merge those. The community's loss was 4.412, and its deployed loss never rose by more than 0.001. They cost three models and no accuracy.

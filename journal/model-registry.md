@@ -73,3 +73,11 @@ The reproduction on three nodes now releases one round later than without depart
 An independent tester (a model) saw such a client get a parent's entry, and then an earlier one as the head of a new child. Replacing the head only by a later checked entry that
 covers the client left unchecked parents and changed signatures. Now such a client always gets the latest entry of the head's group, or another group's if that does not cover it.
 With `--deploy-offers` and seed 1, on `languages` and `dialects-hard`, with all and with no clients reporting, no mean gap, worst rise or worst excess changed in the third decimal.
+
+## Later fixes
+
+- **A merge dropped a head without an anchor**, so new devices got the initial model. A group's latest such entry now stays, and replaces the initial model in offers to devices that decide.
+  Choosing among the merged groups' entries by the catalog's version broke the property that an offer depends only on the registry. Letting no spare win from a group without a centroid would make such entries rarer,
+  but it changed every trajectory, and `TestTopicsAndSparseFeaturesAddFewGroups` then had 30 groups. That test has about as many with one of five random seeds either way.
+- **Slow recovery after held candidates** had another cause than the missing return to the initial model. The damping was still 1,650, that of a converged group, while every trial put the best point 100 to 900 steps ahead.
+  Such a trial now also lowers the damping. With seed 1, `dialects` and `languages` have gaps of 0.0354 and 0.0552 (0.0351 and 0.0550 before), and with 40% reporters 0.0432 and 0.0598 (0.0457 and 0.0595). No neural model was run.
