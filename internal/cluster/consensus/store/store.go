@@ -117,7 +117,7 @@ type Contents struct {
 func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Store, *Contents, error) {
 	s := &Store{Log: raft.NewMemoryStorage(), directory: directory, hardState: &raftpb.HardState{}}
 	s.failure, s.recordFailure = context.WithCancelCause(context.Background())
-	s.fs = &failStopFS{FS: fs, onFailure: func(err error) {
+	s.fs = &failStopFS{FS: orderedMarkerFS{fs}, onFailure: func(err error) {
 		s.recordFailure(describeIOError(directory, err))
 	}}
 	s.options = s.buildOptions(logger)
