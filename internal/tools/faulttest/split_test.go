@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"cmp"
+	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -77,7 +78,8 @@ func TestSplitOfGroupWithBufferedUpdates(t *testing.T) {
 			}
 		}
 		if len(passedVersions) < minPassedTrialCount {
-			t.Errorf("trials passed at %d versions after the splits, expected %d", len(passedVersions), minPassedTrialCount)
+			t.Errorf("trials passed at %d versions after the splits, expected %d; the groups are %s",
+				len(passedVersions), minPassedTrialCount, require.Value(json.Marshal(listGroups())))
 		}
 		if c.checkHistory(t); splitCount < expectedSplitCount {
 			t.Errorf("%d children released while their parents had buffered updates, expected %d", splitCount, expectedSplitCount)
