@@ -1,0 +1,60 @@
+# A round in the Go and Java clients: transfers, heap and CPU
+
+All figures are from a machine that other jobs shared.
+
+## Transfers that cancelled one another
+
+One reset marked the node as down for every `Client` of a process. A transfer whose bytes were in a socket's buffer looked silent after 250 ms, found its node
+down without a probe, and moved. In simulated time one reset cancelled 13 of 29 healthy uploads. Now a failed request only steers new requests, and only a
+failed probe ends a transfer. The second probe had a flaw too: if the other node's health was current, its wait was eight times zero.
+
+The benchmark ran for 60 s on three endpoints, with uploads of 0.3 MB, links of 20 to 60 KB/s, and a reset after 8 s on average. One run each:
+
+| Client | Receipts | Unfinished uploads | Bytes sent for each upload | Failed attempts | Resets |
+|---|---|---|---|---|---|
+| Before | 360 | 84 | 1.73 MB | 4,510 | 3,864 |
+| Resumable uploads | 423 | 0 | 0.59 MB | 2,791 | 1,930 |
+| Also this fix | 375 | 0 | 0.35 MB | 1,082 | 1,512 |
+
+The benchmark abandons a download after 10 s, which ended over half of the check-ins in all three runs, so the receipts do not compare the clients.
+
+Two rules were missing from the first design of resumption. A transfer that outlasts the retry timeout was never followed by the query that shows its progress.
+And a gateway that refuses the `POST` with any status but 405, or removes its offset, would have blocked the outbox or dropped the update.
+
+## The Java heap
+
+A round held up to ten decoded models, and needed 256 MB at 7.8 million parameters. Now it holds one besides the learner's.
+
+| Option | Outcome |
+|---|---|
+| Direct buffers | Not built: Android counts them as heap |
+| Every model in a temporary file | Not built: several writes of 31 MB a round, and a round must succeed on a full disk |
+| Models stay in their mapped file or wire format, and are decoded for each use | Chosen. Only a model of the learner that equals no stored one is written to a temporary file |
+
+The order changed with it. The shared models are compared first and training is last, so the trained model is never held beside another.
+`TestJavaHeap` passes with `-Xmx96m` and G1. It failed with the serial collector, whose old generation of 64 MiB must hold both copies of the test's single tensor.
+
+## CPU
+
+`go test ./clients/conformance -v -run TestRoundCost -cost-tokens N` runs a bigram model with a full softmax, over TLS, with a new client for each round.
+The needed passes are the signature, the training and the losses on all data. The passes on held-out data add another 0.09 to 0.13, and count against the library.
+Its loops are scalar, so a faster runtime needs more tokens for the same ratio. Medians of rounds 2 to 10:
+
+| Parameters | Tokens | Go: library, ratio (range) | Java: library, ratio (range) |
+|---|---|---|---|
+| 131,072 | 100 | 34 ms, 1.55 (1.39 to 1.70) | 193 ms, 4.07 (3.11 to 7.30) |
+| 131,072 | 2,000 | 44 ms, 1.15 (1.13 to 1.16) | 175 ms, 1.24 (1.20 to 1.45) |
+| 7,800,000 | 100 | 387 ms, 1.19 (1.17 to 1.22) | 546 ms, 1.26 (1.20 to 1.47) |
+
+The goal was 1.2, which Java misses, as does a small model on little data. The first round, which expands the reference, costs 1.3 s in Go and 4.4 s in Java at 7.8 million.
+Java's figures include its JIT compiler.
+
+| Change | Gain by itself, at 7.8 million parameters |
+|---|---|
+| Go: only the save after a new decision encodes the deployed model, where all four did | The library's time fell from 567 to 464 ms |
+| Java: the new round, in which only a sampled phone trains a local model | The round's time fell from 5.2 to 4.1 s. The library's stayed, at 640 and 615 ms, so the smaller heap costs no time |
+| Java: a soft reference keeps the decoded served model | From 615 to 546 ms, which is near the noise |
+
+I expected Java's nine decodings of the served model to dominate, and they did not: its profile is flat, over finiteness checks, checksums and file writes.
+On the small model Java's library time rose from 120 to 175 ms. The ask adds a TLS connection and the schedule a synced file; I did not separate them.
+In Go the largest remaining item is the copy that each callback owns.
