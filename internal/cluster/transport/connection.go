@@ -27,8 +27,13 @@ type connection struct {
 	queueSpace *semaphore.Weighted
 	hasFrames  chan struct{}
 	queueMutex sync.Mutex
-	queue      [][]byte
+	queue      []queuedFrame
 }
+
+// queuedFrame is the concatenation of pooled, which the connection owns, and shared, which it only reads.
+type queuedFrame struct{ pooled, shared []byte }
+
+func (f queuedFrame) countBytes() int { return len(f.pooled) + len(f.shared) }
 
 func newConnection(ctx context.Context, t *Transport) *connection {
 	c := &connection{transport: t, queueSpace: semaphore.NewWeighted(maxQueuedBytes), hasFrames: make(chan struct{}, 1)}
@@ -42,37 +47,39 @@ func (c *connection) bindToProcess(remote *process) {
 	context.AfterFunc(c.ctx, func() { stop() })
 }
 
-func computeQueueWeight(encoded []byte) int64 {
-	return int64(min(len(encoded), maxQueuedBytes))
-}
+func (f queuedFrame) computeWeight() int64 { return int64(min(f.countBytes(), maxQueuedBytes)) }
 
 // tryEnqueueFrame queues encoded unless the queue is full or the connection failed.
 func (c *connection) tryEnqueueFrame(encoded []byte) bool {
-	if c.ctx.Err() != nil || !c.queueSpace.TryAcquire(computeQueueWeight(encoded)) {
+	return c.tryAppendToQueue(queuedFrame{pooled: encoded})
+}
+
+func (c *connection) tryAppendToQueue(queued queuedFrame) bool {
+	if c.ctx.Err() != nil || !c.queueSpace.TryAcquire(queued.computeWeight()) {
 		return false
 	}
-	c.appendToQueue(encoded)
+	c.appendToQueue(queued)
 	return true
 }
 
 // enqueueFrame waits for queue space until ctx ends or the connection fails.
-func (c *connection) enqueueFrame(ctx context.Context, encoded []byte) bool {
-	if c.tryEnqueueFrame(encoded) {
+func (c *connection) enqueueFrame(ctx context.Context, queued queuedFrame) bool {
+	if c.tryAppendToQueue(queued) {
 		return true
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	if c.queueSpace.Acquire(ctx, computeQueueWeight(encoded)) != nil {
+	if c.queueSpace.Acquire(ctx, queued.computeWeight()) != nil {
 		return false
 	}
-	c.appendToQueue(encoded)
+	c.appendToQueue(queued)
 	return true
 }
 
-func (c *connection) appendToQueue(encoded []byte) {
+func (c *connection) appendToQueue(queued queuedFrame) {
 	c.queueMutex.Lock()
-	c.queue = append(c.queue, encoded)
+	c.queue = append(c.queue, queued)
 	c.queueMutex.Unlock()
 	syncutil.Notify(c.hasFrames)
 }
@@ -103,7 +110,7 @@ func (c *connection) exchangeFrames(s *socket, dispatch func(frame) error) {
 // writeFrames flushes once for all the frames that were queued during the
 // previous write, so batches grow with load and an idle connection adds no delay.
 func (c *connection) writeFrames(s *socket) error {
-	var batch [][]byte
+	var batch []queuedFrame
 	for {
 		select {
 		case <-c.hasFrames:
@@ -113,14 +120,14 @@ func (c *connection) writeFrames(s *socket) error {
 		c.queueMutex.Lock()
 		batch, c.queue = c.queue, batch[:0]
 		c.queueMutex.Unlock()
-		for index, encoded := range batch {
-			if err := c.writeFrame(s, encoded); err != nil {
+		for index, queued := range batch {
+			if err := c.writeFrame(s, queued); err != nil {
 				return err
 			}
-			c.transport.metrics.sentBytes.Add(float64(len(encoded)))
-			c.queueSpace.Release(computeQueueWeight(encoded))
-			bufferpool.Put(encoded)
-			batch[index] = nil
+			c.transport.metrics.sentBytes.Add(float64(queued.countBytes()))
+			c.queueSpace.Release(queued.computeWeight())
+			bufferpool.Put(queued.pooled)
+			batch[index] = queuedFrame{}
 		}
 		if err := s.flushWrites(); err != nil {
 			return err

@@ -26,6 +26,8 @@ const (
 	// largeReplyCallFlag marks the ID of a call whose reply may be split into frames of replyPartBytes.
 	largeReplyCallFlag = 1 << 50
 	replyPartBytes     = maxQueuedBytes
+	// minSharedBytes is the size from which a reply's copy costs more than a TLS record for its header.
+	minSharedBytes = 16 << 10
 )
 
 type frameKind uint8
@@ -76,6 +78,13 @@ func encodeFrame(kind frameKind, callID uint64, method string, parts ...[]byte) 
 	encoded = append(encoded, byte(kind), byte(len(method)))
 	encoded = binary.LittleEndian.AppendUint64(encoded, callID)
 	return appendParts(append(encoded, method...), parts)
+}
+
+// shareBody returns a frame that refers to body, which must not change afterwards.
+func shareBody(kind frameKind, callID uint64, body []byte) queuedFrame {
+	header := encodeFrame(kind, callID, "")
+	binary.LittleEndian.PutUint32(header, uint32(len(body)))
+	return queuedFrame{header, body}
 }
 
 func appendParts(buffer []byte, parts [][]byte) []byte {

@@ -139,11 +139,15 @@ func (in *inbound) startHandler(request frame) error {
 		defer in.cancelHandler(request.callID)
 		reply, err := in.transport.invokeHandler(ctx, in.remote.nodeID, request.method, request.body)
 		for ; err == nil && request.callID&largeReplyCallFlag != 0 && len(reply) > replyPartBytes; reply = reply[replyPartBytes:] {
-			if ctx.Err() != nil || !in.enqueueFrame(ctx, encodeFrame(kindReplyPart, request.callID, "", reply[:replyPartBytes])) {
+			if ctx.Err() != nil || !in.enqueueFrame(ctx, shareBody(kindReplyPart, request.callID, reply[:replyPartBytes])) {
 				return
 			}
 		}
-		in.enqueueFrame(ctx, encodeReply(request.callID, reply, err))
+		if err == nil && len(reply) >= minSharedBytes && len(reply) <= MaxBodyBytes {
+			in.enqueueFrame(ctx, shareBody(kindReply, request.callID, reply))
+		} else {
+			in.enqueueFrame(ctx, queuedFrame{pooled: encodeReply(request.callID, reply, err)})
+		}
 	})
 	return nil
 }

@@ -118,7 +118,7 @@ func (o *outbound) callMethod(ctx context.Context, m Method, parts [][]byte) ([]
 	}
 	call := &pendingCall{lastFrame: make(chan frame, 1)}
 	callID := o.addCall(call, m)
-	if o.enqueueFrame(ctx, encodeFrame(kindRequest, callID, m.Name, parts...)) {
+	if o.enqueueFrame(ctx, queuedFrame{pooled: encodeFrame(kindRequest, callID, m.Name, parts...)}) {
 		select {
 		case reply := <-call.lastFrame:
 			if reply.kind == kindError {

@@ -58,8 +58,16 @@ func (p *pacer) reserveWrite(byteCount int) time.Duration {
 	return p.limiter.ReserveN(time.Now(), byteCount).Delay()
 }
 
-func (c *connection) writeFrame(s *socket, encoded []byte) error {
-	if len(encoded) < minPacedBytes || binary.LittleEndian.Uint64(encoded[callIDOffset:])&backgroundCallFlag == 0 {
+func (c *connection) writeFrame(s *socket, queued queuedFrame) error {
+	isPaced := queued.countBytes() >= minPacedBytes && binary.LittleEndian.Uint64(queued.pooled[callIDOffset:])&backgroundCallFlag != 0
+	if err := c.writeBytes(s, queued.pooled, isPaced); err != nil || len(queued.shared) == 0 {
+		return err
+	}
+	return c.writeBytes(s, queued.shared, isPaced)
+}
+
+func (c *connection) writeBytes(s *socket, encoded []byte, isPaced bool) error {
+	if !isPaced {
 		_, err := s.stream.Write(encoded)
 		return err
 	}

@@ -80,7 +80,7 @@ type Method struct {
 
 // Handler serves one call in its own goroutine. It owns request, and may keep
 // it or pass it to bufferpool.Put. ctx ends when the caller cancels, the
-// connection fails or the handler returns.
+// connection fails or the handler returns. The transport reads reply later, so nothing may modify or recycle it.
 type Handler func(ctx context.Context, from uint64, request []byte) (reply []byte, err error)
 
 // Transport is one node's endpoint. Its methods are safe for concurrent use.
