@@ -53,3 +53,4 @@ no margin before a change of the voters, pruning the code that has the margin, a
 - Converting the old blobs to chunks in the migration would have needed their space twice, and changed every model's URL. Only archived checkpoints are written again, to regain their first digests.
 - The smallest memory setting was 256 MiB. At 400 MiB, 160 groups of 1.4 million took 520 to 590 MB a node and collected garbage 13 times a second, because the caches' shares ignore a node's fixed memory. The minimum is now 768 MiB.
   One node with 64 groups of 6.4 million still exceeded that by a third, so the shares now leave out the first 512 MiB.
+  It then peaked at 857 MB, 6% above the setting, with 4.9 GB of vectors. The run ended there, before they reached ten times the setting, and the peak was still rising.
