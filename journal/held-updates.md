@@ -52,12 +52,28 @@ Owners mostly waited for partial sums, and every epoch counted as overdue, so li
 a slice is summed on several cores, a ready reply does not queue behind a summation, a large epoch is overdue later, and background transfers have twice the headroom.
 The guess that one core could not sum a slice was not supported by a local profile, which showed about 1 ms for each uncompressed update.
 
+Afterwards the phases were as follows. The VMs still refused some requests with 8 up.
+
+| Nodes up | Groups and updates of an epoch | Sums, s | Steps, s | Held updates |
+|---|---|---|---|---|
+| 12, while the held updates were still growing | 10 and 3,000 | 0.3 to 1.3 | 4 to 5 | Up to 14,000 |
+| 8 | 24 and 9,000 | 2.3 to 4.7 | 9 to 14 | 22,000 to 30,000 |
+
+With 8 up, bytes are the limit: a node sends 290 to 350 MB/s of the about 390 that its link carries. Of all MB/s, downloads take 1,097, fragments 919, sums 186, blobs 185, and payloads that the caches missed 118.
+The epochs run back to back at their limit of 24 groups, and so step 1.7 groups a second. The admission limit was 1,284 a second at the end, so it did not cause the late refusals. Untried, in the order of their expected gain:
+
+1. A cache in front for the downloads, which are over twice the epochs' bytes.
+2. Payload caches of 3 GB instead of 1.7, which would remove the 118 MB/s and shorten both phases.
+3. Partial sums in 16 bits outside private and audited tasks, for up to half of the bytes of the sums.
+4. Starting a group's step once its own sums are ready, which would hide the first phase.
+
 ## Other results
 
 - 8 of 12 nodes with 30 groups and 60 uploads a second, on tmpfs: no refusal through the loss or through a backup, and a p99 of 725 ms.
   With 36 groups and 100 a second on the shared disk, single writes took up to 4 s, and uploads failed for about 30 s after the loss and during the backup.
 - 33,554,432 parameters on 3 nodes, with 5 groups and `memory_bytes` of 8 GB: at most 4.6 GB a node.
-- At 667 a second over 20 active groups of 50,000 parameters, 249 idle ones added 4% to the CPU time and 6% to the peer bytes, before the request path became cheaper.
+- At 667 a second over 20 active groups of 50,000 parameters, 250 idle ones added 8% to the CPU time (5.07 to 5.48 ms) and 3% to the peer bytes.
+  About a third of that time is the competition of more centroids. At a lower rate the share is larger.
 - Before holes were punched, compaction rewrote the live payloads every 8 s, and took 5% of the CPU time.
 
 ## Not done
