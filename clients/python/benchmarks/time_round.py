@@ -3,14 +3,15 @@
 usage: time_round.py URL_OF_NEW_CLUSTER MODEL
 
 The needed passes are timed in plain PyTorch: one gradient for the signature, one training epoch,
-and a forward pass over all data for each of the device rule's models. Those are the offer, the
-incumbent, the initial model and the fine-tuned one. The device is in no sample, as most are.
+and a forward pass over all data for each distinct model that the round's device rule has compared.
+The device is in no sample, as most are.
 """
 
 import resource
 import sys
 import tempfile
 import time
+from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
 from statistics import median
@@ -22,7 +23,7 @@ from torch import nn
 import acfl
 from acfl.torch import TorchLearner, encode_task
 
-ROUND_COUNT, DEVICE_RULE_MODEL_COUNT = 7, 4
+ROUND_COUNT = 9
 
 
 class LanguageModel(nn.Module):
@@ -73,7 +74,7 @@ def measure_seconds(function, *arguments):
     return time.process_time() - start_time
 
 
-def run_needed_passes(model, training, held_out):
+def run_needed_passes(model, training, held_out, model_count):
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
     for batch in training:
         compute_losses(model, batch).mean().backward()
@@ -83,8 +84,24 @@ def run_needed_passes(model, training, held_out):
         optimizer.step()
     optimizer.zero_grad()
     with torch.no_grad():
-        for batch in DEVICE_RULE_MODEL_COUNT * (training + held_out):
+        for batch in model_count * (training + held_out):
             compute_losses(model, batch).sum().item()
+
+
+def time_round(client, model, training, held_out):
+    """Return the CPU time of a round, and that of the passes that it needed."""
+    models = defaultdict(set)
+
+    def record_model(module, batch):
+        if not torch.is_grad_enabled() and (batch is training[0] or batch is held_out[0]):
+            models[id(batch)].add(list(module.parameters())[-1].numpy().tobytes())
+        return compute_losses(module, batch)
+
+    seconds = measure_seconds(
+        acfl.run_round, client, TorchLearner(model, record_model, training, held_out)
+    )
+    model_count = len(set.intersection(*models.values()))
+    return seconds, measure_seconds(run_needed_passes, model, training, held_out, model_count)
 
 
 def get_peak_megabytes():
@@ -110,12 +127,11 @@ def time_rounds(url, create_model, create_batch, state_file):
     for index in range(ROUND_COUNT):
         # New data makes each round compute its signature.
         batches = [create_batch() for _ in range(10)]
-        needed_seconds = measure_seconds(run_needed_passes, model, batches[:8], batches[8:])
         if index == 0:
+            run_needed_passes(model, batches[:8], batches[8:], 1)
             print(f"peak memory of the passes: {get_peak_megabytes():.0f} MB")
             print(f"reference: {measure_seconds(client.get_reference):.2f} s")
-        learner = TorchLearner(model, compute_losses, batches[:8], batches[8:])
-        seconds = measure_seconds(acfl.run_round, client, learner)
+        seconds, needed_seconds = time_round(client, model, batches[:8], batches[8:])
         ratios.append(seconds / needed_seconds)
         print(f"round {index + 1}: {seconds:.3f} s, needed {needed_seconds:.3f} s")
         cluster.flush()
