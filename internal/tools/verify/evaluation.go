@@ -30,7 +30,11 @@ func (r *Run) reportLosses(endpointIndex int, client *simulatedClient, checkIn r
 			return err
 		}
 		loss := 1 + lossChange
-		if isBetterModel(digest) {
+		switch {
+		// The head has the same loss as when it is the offer. Judged by its digest, a head that has passed could never be beaten.
+		case url == checkIn.header.Get(api.HeaderHeadURL):
+			loss = *report.ServedLoss
+		case isBetterModel(digest):
 			loss = 1 - lossChange
 		}
 		report.Losses, digests = append(report.Losses, &loss), append(digests, digest)
