@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,8 @@ const (
 type ager struct {
 	*shard
 	history *History
+	// communities has the hidden group of each claimed group.
+	communities map[uint64]int
 	// lastClientNumber starts at a random value, so that an aged task can be aged again.
 	lastClientNumber atomic.Uint64
 	// mutex guards history.
@@ -54,7 +57,7 @@ func Age(ctx context.Context, options Options) (*History, error) {
 		return nil, err
 	}
 	defer s.close()
-	a := &ager{shard: s, history: &History{TaskID: s.cluster.GetTask().TaskID, Seed: s.Config.Seed}}
+	a := &ager{shard: s, communities: map[uint64]int{}, history: &History{TaskID: s.cluster.GetTask().TaskID, Seed: s.Config.Seed}}
 	a.lastClientNumber.Store(rand.Uint64N(1 << 50))
 	for range s.Config.GroupCount {
 		a.history.Communities = append(a.history.Communities, CommunityHistory{BaseNames: map[int]string{}})
@@ -133,6 +136,9 @@ func (a *ager) runRound(ctx context.Context, index int) error {
 	if _, err := a.admin.Flush(ctx, api.FlushRequest{AdvanceSeconds: advance.Seconds()}); err != nil {
 		return err
 	}
+	if err := a.decideTrials(ctx); err != nil {
+		return err
+	}
 	err := runConcurrently(ctx, a.Config.GroupCount*clientsPerRound, func(ctx context.Context, index int) error {
 		selected := a.newPhone(index / clientsPerRound)
 		baseName, err := a.trainClient(ctx, selected, a.workload.drawSignature(selected), a.deltas[rand.N(len(a.deltas))])
@@ -164,8 +170,8 @@ func (a *ager) claimGroups(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isClaimed, hasGroup := map[uint64]bool{}, make([]bool, a.Config.GroupCount)
-	for len(isClaimed) < len(hasGroup) {
+	hasGroup := make([]bool, a.Config.GroupCount)
+	for len(a.communities) < len(hasGroup) {
 		var claimants []int
 		for community, centroid := range a.workload.centroids {
 			if hasGroup[community] {
@@ -175,13 +181,13 @@ func (a *ager) claimGroups(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if !isClaimed[group] {
-				isClaimed[group], hasGroup[community], claimants = true, true, append(claimants, community)
+			if _, isClaimed := a.communities[group]; !isClaimed {
+				a.communities[group], hasGroup[community], claimants = community, true, append(claimants, community)
 			}
 		}
 		if len(claimants) == 0 {
 			return fmt.Errorf("only %d of %d hidden groups got a group: raise grouping.initial_seeds in each node's file "+
-				"before the task is created, and see disk_group_limit in the status", len(isClaimed), len(hasGroup))
+				"before the task is created, and see disk_group_limit in the status", len(a.communities), len(hasGroup))
 		}
 		err := runConcurrently(ctx, len(claimants)*clientsPerRound, func(ctx context.Context, index int) error {
 			community := claimants[index/clientsPerRound]
@@ -200,11 +206,40 @@ func (a *ager) claimGroups(ctx context.Context) error {
 
 // trainClient evaluates and uploads without downloading a model, and returns the base that the check-in named.
 func (a *ager) trainClient(ctx context.Context, p phone, signature []float32, delta *client.EncodedDelta) (baseName string, _ error) {
-	participant, assignment, baseName, err := a.checkInWithoutModel(ctx, p.id, signature, &candidateLosses)
-	if err == nil {
-		_, err = uploadDelta(ctx, participant, assignment.Ticket, assignment.LastSequence, signature, delta)
+	participant, assignment, scope, err := a.checkInWithoutModel(ctx, p.id, signature, &candidateLosses)
+	if err != nil {
+		return "", err
 	}
-	return baseName, err
+	_, err = uploadDelta(ctx, participant, assignment.Ticket, assignment.LastSequence, signature, delta)
+	return scope.namedBase, err
+}
+
+// decideTrials checks in new clients of each group that is evaluating its candidate, until none is.
+// A task with many clients samples few of them, and an epoch decides only some trials.
+func (a *ager) decideTrials(ctx context.Context) error {
+	const checkInsPerEpoch, maxEpochCount = 32, 200
+	for range maxEpochCount {
+		list, err := a.flushAndListGroups(ctx)
+		if err != nil {
+			return err
+		}
+		groups := slices.DeleteFunc(list.Groups, func(group api.Group) bool {
+			_, isClaimed := a.communities[group.ID]
+			return !isClaimed || group.Release.State != api.ReleaseEvaluating
+		})
+		if len(groups) == 0 {
+			return nil
+		}
+		err = runConcurrently(ctx, len(groups)*checkInsPerEpoch, func(ctx context.Context, index int) error {
+			selected := a.newPhone(a.communities[groups[index/checkInsPerEpoch].ID])
+			_, _, _, err := a.checkInWithoutModel(ctx, selected.id, a.workload.drawSignature(selected), &candidateLosses)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("a trial is still open after %d epochs", maxEpochCount)
 }
 
 // waitForReleases publishes epochs until no update is buffered, or several in a row have released none.
@@ -250,7 +285,7 @@ func (a *ager) collectTickets(ctx context.Context) error {
 
 // runConcurrently calls run for each index below count, until one call fails.
 func runConcurrently(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
-	const concurrency = 32
+	const concurrency = 128
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
 	for index := 0; index < count && groupContext.Err() == nil; index++ {

@@ -71,10 +71,10 @@ func (s *shard) checkIn(
 // checkInWithoutModel is checkIn for a new Client, which downloads nothing. It evaluates if losses is not nil.
 func (s *shard) checkInWithoutModel(
 	ctx context.Context, id string, signature []float32, losses *trialLosses,
-) (_ *client.Client, _ *client.Assignment, baseName string, _ error) {
+) (_ *client.Client, _ *client.Assignment, _ *connectionScope, _ error) {
 	participant, err := s.newClient(id)
 	if err != nil {
-		return nil, nil, "", err
+		return nil, nil, nil, err
 	}
 	scope := &connectionScope{transport: s.transport.shared, isHeadersOnly: true}
 	var evaluate client.EvaluateFunc
@@ -82,7 +82,7 @@ func (s *shard) checkInWithoutModel(
 		evaluate = s.newEvaluator(scope, *losses, true)
 	}
 	assignment, err := s.checkIn(context.WithValue(ctx, scopeKey{}, scope), participant, signature, evaluate)
-	return participant, assignment, scope.namedBase, err
+	return participant, assignment, scope, err
 }
 
 // findGroup returns the group that the cluster assigns to signature now. It downloads no model.
