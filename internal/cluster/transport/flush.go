@@ -11,7 +11,7 @@ import (
 const (
 	// The flush interval is 0, or minFlushInterval times a power of two. So the flush times of two intervals coincide.
 	minFlushInterval = 10 * time.Millisecond
-	maxFlushInterval = 40 * time.Millisecond
+	maxFlushInterval = 20 * time.Millisecond
 	// The interval is at most flushIntervalPerRequest for each request a second in the cluster,
 	// and flushIntervalPerPeer for each peer, since the messages of a flush grow with the peers.
 	flushIntervalPerRequest = 62500 * time.Nanosecond

@@ -21,9 +21,9 @@ func TestBacklogRaisesThePacedRateUntilItEnds(t *testing.T) {
 				t.Errorf("%.0f MiB were sent in %v, expected %.0f", sent, duration, expected)
 			}
 		}
-		expectMebibytes(time.Second, 96+12)
-		expectMebibytes(10*time.Second, 10*(120+120))
+		expectMebibytes(time.Second, 48+6)
+		expectMebibytes(10*time.Second, 10*(60+60))
 		time.Sleep(time.Minute)
-		expectMebibytes(time.Second, 96+12)
+		expectMebibytes(time.Second, 48+6)
 	})
 }

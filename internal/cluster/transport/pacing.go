@@ -17,7 +17,7 @@ const (
 	minPacedBytes   = 56 << 10
 	pacedWriteBytes = bulkBufferBytes * 7 / 8
 	// The rate exceeds the mean of the last pacingTimeConstant by headroomBytesPerSecond.
-	headroomBytesPerSecond = 96 << 20
+	headroomBytesPerSecond = 48 << 20
 	pacingTimeConstant     = 4 * time.Second
 	// foregroundTimeout is the time after a bulk call for which background frames are paced.
 	foregroundTimeout = 200 * time.Millisecond
@@ -27,7 +27,7 @@ const (
 
 // pacer limits the rate of all Background frames that a node sends, so that they build no queue on the network in front
 // of Bulk calls. A node does not know the rate of its link, so it stays near its own mean rate. That spreads periodic
-// bursts evenly, and a backlog raises the rate by 24 MiB/s in each second. See journal/flush-interval.md.
+// bursts evenly, and a backlog raises the rate by 12 MiB/s in each second. See journal/flush-interval.md.
 type pacer struct {
 	sent    RateMeter
 	limiter *rate.Limiter

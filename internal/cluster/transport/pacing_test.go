@@ -34,7 +34,7 @@ func expectEcho(t *testing.T, node *transport.Transport, method transport.Method
 var backgroundEchoMethod = transport.Method{Name: bulkEchoMethod.Name, Background: true}
 
 // oneSecondBytes takes a second at the lowest paced rate.
-const oneSecondBytes = 96 << 20
+const oneSecondBytes = 48 << 20
 
 // runWithBulkCalls also checks that no bulk call is delayed while test runs.
 func runWithBulkCalls(t *testing.T, node *transport.Transport, test func()) {
