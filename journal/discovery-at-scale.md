@@ -7,7 +7,7 @@ The machine was shared, and usually overloaded. In process the figures are in ta
 
 ```sh
 go test ./internal/tools/simulate/inprocess -run ManyCommunities -v -zipf-signature-size 4096 -zipf-communities 1000
-AGE=0 NODE_COUNT=3 GROUP_COUNT=1000 PARAMETER_COUNT=10000 RATE=667 DURATION_S=360 \
+AGE=0 LOCAL_NODE_COUNT=3 GROUP_COUNT=1000 PARAMETER_COUNT=10000 RATE=667 DURATION_S=360 \
   CONFIG_SED='s/^max_groups = .*/max_groups = 1500/' scripts/measure-load acfl --clients 200000 --checkin-rate 0 --census-interval 20s
 ```
 

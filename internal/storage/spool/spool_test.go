@@ -47,13 +47,13 @@ func runCluster(t *testing.T, memoryBytes, maxFileBytes int64, test func(*testin
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{network: memnet.New(1)}
 		c.spareBytes.Store(1 << 40)
-		addresses := map[uint64]string{1: "node1:1", 2: "node2:1", 3: "node3:1"}
+		addresses := map[uint64]string{1: "host1:1", 2: "host2:1", 3: "host3:1"}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		var running sync.WaitGroup
 		for _, nodeID := range c.GetVoters() {
 			peers := require.Value(transport.New(transport.Options{
-				ClusterID: "test", NodeID: nodeID, ListenAddress: addresses[nodeID], Network: c.network.GetHost(fmt.Sprint("node", nodeID)),
+				ClusterID: "test", NodeID: nodeID, ListenAddress: addresses[nodeID], Network: c.network.GetHost(fmt.Sprint("host", nodeID)),
 			}))
 			defer peers.Close()
 			s := require.Value(Open(Options{
@@ -190,7 +190,7 @@ func TestFilesYieldToTheReserveOldestFirst(t *testing.T) {
 func TestPartialBodyExpires(t *testing.T) {
 	runCluster(t, 1<<30, 1<<30, func(t *testing.T, c *testCluster) {
 		storePartialBody(c.spools[1], "alice")
-		c.network.Isolate("node2") // The pings of an hour would take seconds.
+		c.network.Isolate("host2") // The pings of an hour would take seconds.
 		time.Sleep(lifetime - time.Minute)
 		require.True(t, countStoredBytes(c.spools[1]) == testBodyBytes, "the body expired early")
 		time.Sleep(2 * time.Minute)
