@@ -206,7 +206,7 @@ func TestErasureDeletesBodiesOnEveryNode(t *testing.T) {
 		}
 		arriving := c.spools[1].NewBody("erased", -1)
 		defer arriving.Close(true)
-		c.network.Isolate("node3")
+		c.network.Isolate("host3")
 		c.spools[0].DiscardClient(t.Context(), "erased")
 		_, err := arriving.Write([]byte{1})
 		require.ErrorIs(t, err, ErrDiscarded)
