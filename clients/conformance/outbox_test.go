@@ -12,7 +12,11 @@ import (
 
 // decodeLastDelta returns the delta of the last upload, as a node reads it.
 func (d *device) decodeLastDelta() (delta []float32, servedLoss *float32) {
+	// After a transient refusal, the last attempt only asks for the receipt.
 	attempts := d.listAttempts(kindUpload)
+	for len(attempts[len(attempts)-1].body) == 0 {
+		attempts = attempts[:len(attempts)-1]
+	}
 	update := require.Value(d.cluster.task.ParseUpdate(attempts[len(attempts)-1].body))
 	delta = make([]float32, d.cluster.task.ParameterCount)
 	update.AddTo(delta, 1)
