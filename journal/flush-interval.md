@@ -79,3 +79,16 @@ and fragment acknowledgments that travel with Raft's messages (a third of the me
 
 `BenchmarkClientTable` installed its clients where `CreateTask` took them for blocks to repeat, and so rewrote all of them in its set-up, and counted that.
 Corrected, with 2 million updates, an update costs a node 32 µs, of which 9.6 are on the apply goroutine: 0.02 cores at 667 a second.
+
+## All changes together, against 0.3.1
+
+Commit `28275ca1`, whose longest interval is [20 ms](target-on-machines.md#the-briefs-load), alternated with `823a1fb` on an otherwise idle machine of 32 cores. Both got the generator of `823a1fb`.
+Every run was verified. The windows were 14 to 34 s, so large had only 3 or 4 epochs, which need not cover three releases.
+
+| Case | 0.3.1, CPU ms | Now | Ratio of the medians | Aim | p99 of 0.3.1, ms | Now |
+|---|---|---|---|---|---|---|
+| Small | 6.31 / 6.06 / 6.15 | 4.24 / 4.00 / 4.44 | 0.69 | 0.45 | 150 / 319 / 432 | 228 / 134 / 171 |
+| Medium | 32.4 / 30.0 / 34.3 | 14.3 / 14.1 / 15.5 | 0.44 | 0.45 | 1,343 / 516 / 4,588 | 104 / 99 / 81 |
+| Large | 207 / 133 / 142 | 58.2 / 53.7 / 59.6 | 0.41 | 0.33 | 909 / 774 / 516 | 532 / 338 / 395 |
+
+The pairs of medium give 0.44, 0.47 and 0.45, and 0.3.1 reached only 301 of 330 a second in the last. Small published 7 or 8 epochs in its window, against 2.
