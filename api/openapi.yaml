@@ -1027,3 +1027,4 @@ components:
         voter: {type: boolean, readOnly: true}
         reachable: {type: boolean, readOnly: true}
         unavailable_reason: {type: string, readOnly: true, description: "With probe_members, why the member does not vote and serve"}
+        zone: {type: string, readOnly: true, description: "With probe_members, the zone of a member that serves"}

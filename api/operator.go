@@ -254,6 +254,8 @@ type Member struct {
 	Reachable bool `json:"reachable"`
 	// UnavailableReason is set only under ProbeMembersParameter, for a node that does not vote and serve under the answering node's leader.
 	UnavailableReason string `json:"unavailable_reason,omitempty"`
+	// Zone is set only under ProbeMembersParameter, for a node that serves and has one.
+	Zone string `json:"zone,omitempty"`
 }
 
 // ProbeMembersParameter is the query parameter of GET /v1/status that, if "true", makes the node ask every member whether it serves.

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/serve/daemon"
 	"github.com/acfl/acfl/internal/serve/provision"
 )
@@ -64,17 +66,26 @@ Use an even number of nodes, at least 4: only then can every majority restart wi
 	hosts := command.Flags().StringSlice("hosts", nil,
 		fmt.Sprintf("the nodes, as `HOST[:PORT]`,...; clients use PORT (default %d) and peers the next port", provision.DefaultHTTPPort))
 	publicNames := command.Flags().StringSlice("public-names", nil, "further DNS `names` or addresses for every certificate, such as a load balancer's")
+	zones := command.Flags().StringSlice("zones", nil, "zone `names`, assigned to the hosts in turn; each zone must hold under half of the nodes")
 	markRequired(command, "hosts")
 	command.AddCommand(newInitNodeCommand(), newInitRenewCommand(), newInitAuthorityCommand())
 	return defineInitCommand(command, "Move each node's directory to its machine, and run there: acfl serve --config DIRECTORY/"+provision.ConfigFile,
 		func(directory string, _ []string) (*provision.Inventory, []provision.Node, error) {
 			inventory := &provision.Inventory{Secure: true, PublicNames: *publicNames}
+			var voters []api.Member
 			for index, host := range *hosts {
 				node, err := provision.ParseNode(uint64(index+1), host)
 				if err != nil {
 					return nil, nil, fmt.Errorf("--hosts: %w", err)
 				}
+				if len(*zones) > 0 {
+					node.Zone = strings.TrimSpace((*zones)[index%len(*zones)])
+				}
 				inventory.Nodes = append(inventory.Nodes, node)
+				voters = append(voters, api.Member{NodeID: node.ID, Zone: node.Zone})
+			}
+			if err := checkZones(voters); err != nil {
+				return nil, nil, fmt.Errorf("--zones: %w", err)
 			}
 			if nodeCount := len(inventory.Nodes); nodeCount > 1 && nodeCount%2 == 1 {
 				command.PrintErrf("An even number of nodes is recommended. With %d of %d down, the restart of another waits for them or for --trust-disk.\n", nodeCount/2, nodeCount)
@@ -84,7 +95,9 @@ Use an even number of nodes, at least 4: only then can every majority restart wi
 }
 
 func newInitNodeCommand() *cobra.Command {
-	return defineInitCommand(&cobra.Command{Use: "node NODE_ID HOST[:PORT]", Short: "Write the directory of an added or replacement node"},
+	command := &cobra.Command{Use: "node NODE_ID HOST[:PORT]", Short: "Write the directory of an added or replacement node"}
+	zone := command.Flags().String("zone", "", "`name` of the node's zone; required if the cluster has zones")
+	return defineInitCommand(command,
 		`Move the directory to its machine and start the node. Then run "acfl member add" or "acfl member replace".`,
 		func(directory string, arguments []string) (*provision.Inventory, []provision.Node, error) {
 			nodeID, err := parseID("NODE_ID", arguments[0])
@@ -95,6 +108,7 @@ func newInitNodeCommand() *cobra.Command {
 			if err != nil {
 				return nil, nil, err
 			}
+			node.Zone = *zone
 			inventory, err := provision.AddNode(directory, node, nil)
 			return inventory, []provision.Node{node}, err
 		})

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -23,6 +24,7 @@ SIGTERM and SIGINT drain the node and hand over its leadership. The exit status 
 	path := command.Flags().String("config", "", "the node's TOML `file`, as \"acfl init\" writes it")
 	trustedIncarnation := command.Flags().String("trust-disk", "",
 		"count this node's own disk in the one start after `INCARNATION`, which its alarm names; an older image of the disk can then lose updates")
+	zone := command.Flags().String("zone", "", "`name` of this node's zone, in place of the one in --config")
 	markRequired(command, "config")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		reloads := make(chan os.Signal, 1)
@@ -32,6 +34,7 @@ SIGTERM and SIGINT drain the node and hand over its leadership. The exit status 
 		if err != nil {
 			return err
 		}
+		settings.Zone = cmp.Or(*zone, settings.Zone)
 		logOptions := &slog.HandlerOptions{Level: settings.Log.Level}
 		var handler slog.Handler = slog.NewJSONHandler(command.ErrOrStderr(), logOptions)
 		if settings.Log.Format == "text" {

@@ -96,7 +96,7 @@ func newClusterStatusCommand() *cobra.Command {
 	var failure error
 	command := defineOperatorCommand(&cobra.Command{
 		Use:   "status",
-		Short: "Show the state of every endpoint; fail unless every member votes and serves, and epochs are published",
+		Short: "Show the state of every endpoint; fail unless every member votes and serves, epochs are published, and no zone holds half of the nodes",
 	}, func(call operatorCall) ([]endpointStatus, error) {
 		statuses := make([]endpointStatus, len(call.target.Endpoints))
 		var requests sync.WaitGroup
@@ -125,7 +125,8 @@ func newClusterStatusCommand() *cobra.Command {
 	return command
 }
 
-// checkMembers fails unless the endpoints, which have all answered, are in one cluster whose members all vote and serve.
+// checkMembers fails unless the endpoints, which have all answered, are in one cluster whose members all vote and serve,
+// and whose quorum survives the loss of any zone.
 func checkMembers(statuses []endpointStatus) error {
 	first := statuses[0]
 	for _, s := range statuses {
@@ -143,7 +144,7 @@ func checkMembers(statuses []endpointStatus) error {
 			return err
 		}
 	}
-	return nil
+	return checkZones(first.Status.Members)
 }
 
 // describeUnavailability returns "" for a member that serves.
@@ -191,13 +192,14 @@ func getEndpointStatus(call operatorCall, endpoint string) endpointStatus {
 }
 
 func printEndpointStatuses(output io.Writer, statuses []endpointStatus) {
-	fmt.Fprintln(output, "ENDPOINT\tNODE\tSTATE\tLEADER\tVERSION\tAPPLIED INDEX\tALARMS")
+	fmt.Fprintln(output, "ENDPOINT\tNODE\tSTATE\tLEADER\tVERSION\tAPPLIED INDEX\tZONE\tALARMS")
 	for _, s := range statuses {
 		if s.Status == nil {
-			fmt.Fprintf(output, "%s\t-\t-\t-\t-\t-\t%s\n", s.Endpoint, s.Error)
+			fmt.Fprintf(output, "%s\t-\t-\t-\t-\t-\t-\t%s\n", s.Endpoint, s.Error)
 			continue
 		}
-		fmt.Fprintf(output, "%s\t%d\t%s\t%s\t%d\t%d\t%s\n", s.Endpoint, s.Status.NodeID, s.Status.State,
-			formatID(s.Status.LeaderID), s.Status.Version, s.Status.AppliedIndex, cmp.Or(strings.Join(listAlarms(*s.Status), "; "), "-"))
+		fmt.Fprintf(output, "%s\t%d\t%s\t%s\t%d\t%d\t%s\t%s\n", s.Endpoint, s.Status.NodeID, s.Status.State,
+			formatID(s.Status.LeaderID), s.Status.Version, s.Status.AppliedIndex,
+			cmp.Or(getOwnZone(*s.Status), "-"), cmp.Or(strings.Join(listAlarms(*s.Status), "; "), "-"))
 	}
 }

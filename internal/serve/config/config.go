@@ -23,6 +23,7 @@ import (
 type Config struct {
 	ClusterID     string   `toml:"cluster_id" comment:"The same on every node. Relative paths are resolved against this file's directory."`
 	NodeID        uint64   `toml:"node_id" comment:"Unique in the cluster, from 1."`
+	Zone          string   `toml:"zone,omitempty" comment:"The failure domain of this node. 'acfl cluster status' fails if the loss of one zone would end the quorum."`
 	DataDirectory string   `toml:"data_directory" comment:"A node with an empty directory rejoins the cluster; it never bootstraps one."`
 	EpochInterval Duration `toml:"epoch_interval" comment:"Interval between publications of new models. A shorter value stretches up to 8s under load."`
 	WholeCopies   bool     `toml:"whole_copies" comment:"Replicate uploads as whole copies instead of Reed-Solomon fragments: fewer nodes must answer, at three times the bytes on 12 nodes."`

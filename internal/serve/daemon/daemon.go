@@ -64,6 +64,7 @@ func convertConfig(settings config.Config) node.Options {
 	return node.Options{
 		ClusterID:         settings.ClusterID,
 		NodeID:            settings.NodeID,
+		Zone:              settings.Zone,
 		DataDirectory:     settings.DataDirectory,
 		PeerListenAddress: settings.Peer.ListenAddress,
 		Peers:             settings.GetPeerAddresses(),

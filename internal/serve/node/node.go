@@ -49,6 +49,7 @@ const (
 type Options struct {
 	ClusterID         string
 	NodeID            uint64
+	Zone              string
 	DataDirectory     string
 	PeerListenAddress string
 	// Peers holds the address of each node, this one included. Once the node has joined, the ledger's list applies.

@@ -18,7 +18,7 @@ import (
 // memberProbeTimeout is shorter than the time for which `acfl cluster status` waits.
 const memberProbeTimeout = 2 * time.Second
 
-// The reply of methodCheckServing is the node ID of the leader, as a uvarint.
+// The reply of methodCheckServing is the node ID of the leader, as a uvarint, followed by the zone.
 var methodCheckServing = transport.Method{Name: "node.v1.CheckServing"}
 
 // ProbeMembers implements server.TaskSet.
@@ -26,9 +26,9 @@ func (n *Node) ProbeMembers(ctx context.Context, members []api.Member) {
 	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout)
 	defer cancel()
 	var probes sync.WaitGroup
-	for index, member := range members {
+	for index := range members {
 		probes.Go(func() {
-			if err := n.probeMember(ctx, member.NodeID); err != nil {
+			if err := n.probeMember(ctx, &members[index]); err != nil {
 				members[index].UnavailableReason = err.Error()
 			}
 		})
@@ -36,11 +36,11 @@ func (n *Node) ProbeMembers(ctx context.Context, members []api.Member) {
 	probes.Wait()
 }
 
-// probeMember returns nil if nodeID votes, and serves under this node's leader.
-func (n *Node) probeMember(ctx context.Context, nodeID uint64) error {
-	reply, err := n.transport.Call(ctx, nodeID, methodCheckServing, nil)
+// probeMember sets the Zone of member if it votes, and serves under this node's leader. Otherwise it fails.
+func (n *Node) probeMember(ctx context.Context, member *api.Member) error {
+	reply, err := n.transport.Call(ctx, member.NodeID, methodCheckServing, nil)
 	status := n.ledger.Replica.GetStatus()
-	leaderID, _ := binary.Uvarint(reply)
+	leaderID, zoneOffset := binary.Uvarint(reply)
 	switch remote, isRemote := errors.AsType[*transport.RemoteError](err); {
 	case isRemote:
 		return errors.New(remote.Message)
@@ -54,9 +54,11 @@ func (n *Node) probeMember(ctx context.Context, nodeID uint64) error {
 	case leaderID != status.LeaderID:
 		return fmt.Errorf("its leader is node %d, expected node %d", leaderID, status.LeaderID)
 	}
-	if !slices.ContainsFunc(status.Members, func(m consensus.Member) bool { return m.NodeID == nodeID && m.Voter && !m.Recovering }) {
+	isVoting := func(m consensus.Member) bool { return m.NodeID == member.NodeID && m.Voter && !m.Recovering }
+	if !slices.ContainsFunc(status.Members, isVoting) {
 		return errors.New("it does not vote yet")
 	}
+	member.Zone = string(reply[max(zoneOffset, 0):])
 	return nil
 }
 
@@ -69,7 +71,8 @@ func (n *Node) handleCheckServing(ctx context.Context, _ uint64, _ []byte) ([]by
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout/2)
 	defer cancel()
-	return binary.AppendUvarint(nil, n.ledger.Replica.GetHealth().LeaderID), cmp.Or(n.checkPayloadStores(ctx), n.checkRepaired(ctx), n.checkMargins(ctx))
+	reply := append(binary.AppendUvarint(nil, n.ledger.Replica.GetHealth().LeaderID), n.options.Zone...)
+	return reply, cmp.Or(n.checkPayloadStores(ctx), n.checkRepaired(ctx), n.checkMargins(ctx))
 }
 
 // checkPayloadStores fails while this node refuses a task's fragments, because stopping another node can then stop that task's uploads.

@@ -80,7 +80,7 @@ func TestReplacedMachineCannotReadData(t *testing.T) {
 		time.Sleep(time.Second)
 		c.expectAllMethodsRefused(replaced, "another process runs node 3")
 		time.Sleep(startupDuration)
-		require.NoError(c, c.nodes[1].probeMember(c.ctx, 3))
+		require.NoError(c, c.nodes[1].probeMember(c.ctx, &api.Member{NodeID: 3}))
 		c.contributeUpdate(3, 0, 0)
 		c.expectAllMethodsRefused(replaced, "another process runs node 3")
 

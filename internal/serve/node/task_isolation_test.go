@@ -37,10 +37,10 @@ func TestStalledTaskDelaysNoOtherAndIsNamedByAnErasure(t *testing.T) {
 		c.startNode(3)
 		time.Sleep(startupDuration)
 		require.NoError(c, c.nodes[3].CheckReady())
-		require.ErrorContains(c, c.nodes[1].probeMember(c.ctx, 3), "not published")
+		require.ErrorContains(c, c.nodes[1].probeMember(c.ctx, &api.Member{NodeID: 3}), "not published")
 		require.NoError(c, c.nodes[1].DeleteTask(c.ctx, "stalled"))
 		time.Sleep(startupDuration)
-		require.NoError(c, c.nodes[1].probeMember(c.ctx, 3))
+		require.NoError(c, c.nodes[1].probeMember(c.ctx, &api.Member{NodeID: 3}))
 	})
 }
 

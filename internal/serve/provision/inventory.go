@@ -56,6 +56,7 @@ type Node struct {
 	Host     string `json:"host"`
 	HTTPPort int    `json:"http_port"`
 	PeerPort int    `json:"peer_port"`
+	Zone     string `json:"zone,omitempty"`
 }
 
 // ParseNode parses HOST or HOST:PORT. The peer port follows the HTTP port.

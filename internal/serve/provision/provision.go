@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -96,6 +97,9 @@ func AddNode(directory string, node Node, configure Configure) (*Inventory, erro
 	if err != nil {
 		return nil, err
 	}
+	if node.Zone == "" && slices.ContainsFunc(inventory.Nodes, func(member Node) bool { return member.Zone != "" }) {
+		return nil, fmt.Errorf("the cluster has zones, so node %d needs --zone", node.ID)
+	}
 	inventory.setNode(node)
 	// Rmdir removes only an empty directory. planNode reports any other entry.
 	_ = syscall.Rmdir(GetNodeDirectory(directory, node.ID))
@@ -146,7 +150,7 @@ func generateSecrets(inventory *Inventory) (map[string][]byte, error) {
 // planNode returns the validated configuration of node. It writes nothing.
 func (i *Inventory) planNode(directory string, node Node, configure Configure) (config.Config, error) {
 	settings := config.NewDefault()
-	settings.ClusterID, settings.NodeID = i.ClusterID, node.ID
+	settings.ClusterID, settings.NodeID, settings.Zone = i.ClusterID, node.ID, node.Zone
 	settings.HTTP.ListenAddress = selectListenAddress(node.getHTTPAddress())
 	settings.Peer.ListenAddress = selectListenAddress(node.GetPeerAddress())
 	settings.Tickets.KeysFile = ticketKeysFile
