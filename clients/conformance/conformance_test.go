@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/acfl/acfl/internal/testutil/ctest"
 	"github.com/acfl/acfl/internal/testutil/javatest"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/tools/localcluster/clustertest"
@@ -117,12 +118,15 @@ func buildDrivers(t *testing.T) map[string][]string {
 	// The test cache notices a change only in the directories that this process lists.
 	require.Value(os.ReadDir("driver"))
 	require.Value(os.ReadDir(filepath.Join(pythonSourceDirectory, "acfl")))
-	commands := map[string][]string{"go": {goDriver}, "python": nil, "java": nil}
+	commands := map[string][]string{"go": {goDriver}, "python": nil, "java": nil, "c": nil}
 	if _, err := exec.LookPath(pythonExecutable); err == nil {
 		commands["python"] = []string{pythonExecutable, "driver/driver.py"}
 	}
 	if _, err := exec.LookPath("javac"); err == nil {
 		commands["java"] = buildJavaDriver(t)
+	}
+	if _, err := exec.LookPath("gcc"); err == nil {
+		commands["c"] = []string{ctest.BuildProgram(t, ctest.BuildLibrary(t, "../.."), "driver/c/driver.c")}
 	}
 	return commands
 }

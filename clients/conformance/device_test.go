@@ -40,7 +40,8 @@ type device struct {
 	requestTimeout, retryTimeout                time.Duration
 
 	process *exec.Cmd
-	input   io.Writer
+	timeout *time.Timer
+	input   io.WriteCloser
 	output  *bufio.Scanner
 }
 
@@ -55,7 +56,7 @@ func newDevice(t *testing.T, cluster *cluster, command []string) *device {
 	}
 	require.NoError(t, os.WriteFile(d.caFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw}), 0o600))
 	d.setToken(cluster.issueToken(d.clientID))
-	t.Cleanup(d.killDriver)
+	t.Cleanup(d.stopDriver)
 	return d
 }
 
@@ -86,18 +87,30 @@ func (d *device) startDriver() {
 		strings.Join(d.endpoints, ","), d.clientID, d.stateDirectory, d.caFile, d.tokenFile, string(d.encoding),
 		fmt.Sprint(d.requestTimeout.Milliseconds()), fmt.Sprint(d.retryTimeout.Milliseconds()), fmt.Sprint(d.usesModelURLs), d.taskName,
 	})
-	ctx, cancel := context.WithTimeout(d.t.Context(), driverTimeout)
-	d.t.Cleanup(cancel)
-	d.process = exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	d.process = exec.Command(arguments[0], arguments[1:]...)
 	d.process.Env = append([]string{"PYTHONPATH=" + pythonSourceDirectory, "OPENBLAS_NUM_THREADS=1", "GORACE=" + os.Getenv("GORACE")}, d.environment...)
 	d.process.Stderr = d.t.Output()
 	d.input, d.output = require.Value(d.process.StdinPipe()), bufio.NewScanner(require.Value(d.process.StdoutPipe()))
 	require.NoError(d.t, d.process.Start())
+	process := d.process.Process
+	d.timeout = time.AfterFunc(driverTimeout, func() { _ = process.Kill() })
+}
+
+// stopDriver requires a regular exit, at which the sanitizers of the C driver report its leaks.
+func (d *device) stopDriver() {
+	if d.process != nil && !d.t.Failed() {
+		_ = d.input.Close()
+		if err := d.process.Wait(); err != nil {
+			d.t.Errorf("the driver ended with %v at the end of its input", err)
+		}
+	}
+	d.killDriver()
 }
 
 // killDriver sends SIGKILL. The next command starts another process on the same state.
 func (d *device) killDriver() {
 	if d.process != nil {
+		d.timeout.Stop()
 		_ = d.process.Process.Kill()
 		_ = d.process.Wait()
 		d.process = nil

@@ -1,4 +1,4 @@
-// Package conformance holds the Go, Python and Java clients to the rules of docs/api.md.
+// Package conformance holds the Go, Python, Java and C clients to the rules of docs/api.md.
 //
 // Each scenario is written once, and runs every client as a process against real nodes, behind a
 // TLS proxy that injects faults. A client takes part through a driver in the directory driver:
@@ -30,6 +30,8 @@
 //	measure TOKENS      "measured SEQUENCE SOURCE TOTAL NEEDED HELD_OUT"; a new client's round with a bigram model. The
 //	                    numbers are the CPU nanoseconds of the process, of the signature, the training and the
 //	                    device rule, and of the passes on held-out data. Only Go and Java have it
+//	cancel              "cancelled IS_UPLOAD_PENDING"; a round, which another thread cancels at the next line of input.
+//	                    The next command creates a new client. Only C has it
 //	clock SECONDS       "ok"; the client's clock is from now on that far ahead of the system's
 //	tasks               "tasks NAME..." for the client's task list
 //	deployed            "deployed VALUE" for the stored model, or "deployed none"; it makes no request

@@ -69,8 +69,8 @@ func checkReinstallation(t *testing.T, old *device) {
 	old.requireReceipt(upload, 1)
 	current.checkIn()
 	current.requireReceipt("upload 1 1", 2)
-	// Sequence 2 conflicts, which proves that this body was not applied. The Go client never renumbers.
-	if strings.HasSuffix(t.Name(), "/go") {
+	// Sequence 2 conflicts, which proves that this body was not applied. The Go client, which C wraps, never renumbers.
+	if strings.HasSuffix(t.Name(), "/go") || strings.HasSuffix(t.Name(), "/c") {
 		old.requireError("upload 2 1", "sequence_conflict")
 		old.requireReply(resume, "empty")
 		old.checkIn()
