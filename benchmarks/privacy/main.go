@@ -68,7 +68,7 @@ func runMethod(ctx context.Context, method string) error {
 	if err != nil {
 		return err
 	}
-	population.OmitsUploadLosses = true
+	population.OmitsLocalLoss = true
 	e := experiment{method: method, population: population, communities: communities}
 	if *nodeCount == 0 {
 		return e.runInProcess(ctx)

@@ -132,6 +132,7 @@ func (s *simulation) runSimulation(ctx context.Context, w *workload.Workload, lo
 	if err != nil {
 		return err
 	}
+	population.OmitsLocalLoss = s.isInProcess // Only a cluster's dashboard shows it.
 	experiment := baseline.Experiment{
 		Population: population, Config: s.grouping, EpochSeconds: s.epochSeconds, Seed: s.seed, DeploysOffers: s.deploysOffers,
 		OnStart: func(name string) { fmt.Fprintf(log, "Running the %s...\n", name) },

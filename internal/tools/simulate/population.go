@@ -26,8 +26,8 @@ const (
 type Population struct {
 	Workload *workload.Workload
 	Task     *task.Task
-	// OmitsUploadLosses leaves out Upload.ServedLoss and Upload.LocalLoss, for which each client trains a local model.
-	OmitsUploadLosses bool
+	// OmitsLocalLoss leaves out Upload.LocalLoss, which affects no model. Its training takes as long as the rest of a replay.
+	OmitsLocalLoss bool
 	// devices is indexed by client, then by phase.
 	devices [][]*device
 }
@@ -106,8 +106,11 @@ func (p *Population) newEvaluator(client int, atSeconds float64) func([]float32)
 func (p *Population) trainUpdate(upload *Upload) {
 	d := p.getDevice(upload.Client, upload.AtSeconds)
 	upload.ExampleCount = d.training.CountExamples()
-	if d.validation != nil && !p.OmitsUploadLosses {
-		upload.ServedLoss, upload.LocalLoss = new(float32(d.validation.ComputeLoss(upload.Parameters))), new(d.getLocalLoss())
+	if d.validation != nil {
+		upload.ServedLoss = new(float32(d.validation.ComputeLoss(upload.Parameters)))
+		if !p.OmitsLocalLoss {
+			upload.LocalLoss = new(d.getLocalLoss())
+		}
 	}
 	base := upload.TrainingParameters
 	if base == nil {

@@ -18,7 +18,7 @@ func TestPersonalVocabulariesDoNotFragmentCommunity(t *testing.T) {
 	m.ClientCount, m.CheckInCount, m.DurationHours, m.MedianTokenCount, m.QuirkShare = 600, 9500, 100, 1000, 0.2
 	w := require.Value(workload.Generate(m, 1))
 	e := Experiment{Population: require.Value(simulate.NewPopulation(t.Context(), w)), Config: grouping.DefaultConfig(), Seed: 1}
-	e.Population.OmitsUploadLosses, e.Config.InitialSeeds = true, 1
+	e.Population.OmitsLocalLoss, e.Config.InitialSeeds = true, 1
 	run := require.Value(simulate.Replay(t.Context(), e.Population, e.NewBackend(), simulate.ReplayOptions{EpochSeconds: 1800}))
 	splitCount := 0
 	for _, event := range run.Events {
