@@ -55,8 +55,9 @@ var sourcesByPreference = []ModelSource{SourcePersonal, SourceOffer, SourceHead,
 // incumbent: the ratio of the incumbent's loss to the lowest loss that the device has deployed.
 //
 // The result is the first source, in the order of preference, whose loss is within MaxLossRatio of both the lowest
-// candidate's and that lowest deployed loss, so the tolerance never compounds. The lowest finite loss always
-// qualifies. Without a finite loss, as on a device without data, the result is SourceOffer.
+// candidate's and that lowest deployed loss, so the tolerance never compounds. It must not exceed the initial model's loss:
+// the tolerance offsets a model's fit to the data that it was trained on, and the initial model has seen none.
+// The lowest finite loss always qualifies. Without one, as on a device without data, the result is SourceOffer.
 func SelectModel(losses map[ModelSource]float64, excess float64) (_ ModelSource, nextExcess float64) {
 	getFiniteLoss := func(source ModelSource) (float64, bool) {
 		loss, found := losses[source]
@@ -69,8 +70,12 @@ func SelectModel(losses map[ModelSource]float64, excess float64) (_ ModelSource,
 		}
 	}
 	incumbentLoss, hasIncumbent := getFiniteLoss(SourceIncumbent)
+	initialLoss, hasInitial := getFiniteLoss(SourceInitial)
 	for _, source := range sourcesByPreference {
 		loss, isFinite := getFiniteLoss(source)
+		if hasInitial && loss > initialLoss {
+			continue
+		}
 		if nextExcess = 1; isFinite && hasIncumbent {
 			nextExcess = max(1, min(max(1, excess), MaxLossRatio)*computeLossRatio(loss, incumbentLoss))
 		}

@@ -36,6 +36,7 @@ func TestSelectModelMatchesVectors(t *testing.T) {
 }
 
 // On constant data, no deployed loss is over 1% above any earlier one, or above that of any candidate of its round.
+// None is above the initial model's.
 func TestToleranceNeverCompounds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		initialLoss := rapid.SampledFrom([]float64{3, 1e-3, 0, -1e-3, -3}).Draw(t, "initialLoss")
@@ -56,6 +57,9 @@ func TestToleranceNeverCompounds(t *testing.T) {
 			deployedLoss = losses[source]
 			if math.IsInf(deployedLoss, 0) || !(deployedLoss <= bound+0.010000001*math.Abs(bound)) {
 				t.Fatalf("deployed the %s model with loss %v, expected at most 1%% above %v", source, deployedLoss, bound)
+			}
+			if deployedLoss > initialLoss {
+				t.Fatalf("deployed the %s model with loss %v, expected at most the initial %v", source, deployedLoss, initialLoss)
 			}
 			lowestLoss = min(lowestLoss, deployedLoss)
 		}

@@ -9,7 +9,8 @@ import (
 )
 
 // probedClientCount is the number of clients of each community whose deployed loss is measured every hour.
-const probedClientCount = 8
+// A client whose test data is unlike its training data can lose over a nat, which would dominate a smaller sample.
+const probedClientCount = 32
 
 // LossSample is a community's test loss under the models that its clients had deployed at one time.
 type LossSample struct {

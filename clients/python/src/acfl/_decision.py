@@ -1,4 +1,4 @@
-"""The device rule: no deployed model is over 1% worse than the incumbent or the initial model.
+"""The device rule: no deployed model is worse than the initial one, or over 1% than the last.
 
 api/devicerule.go is the reference, and api/testdata/device-rule.json has its vectors.
 """
@@ -23,6 +23,8 @@ def select_source(
     """
     finite = {key: loss for key, loss in losses.items() if loss is not None and math.isfinite(loss)}
     for source in sorted(finite, key=get_args(ModelSource).index):
+        if finite[source] > finite.get("initial", math.inf):
+            continue
         next_excess = 1.0
         if "incumbent" in finite:
             ratio = _compute_ratio(finite[source], finite["incumbent"])

@@ -22,6 +22,7 @@ record DeviceRule(ModelSource source, double excess) {
     double lowestLoss =
         losses.values().stream().filter(Double::isFinite).min(Double::compare).orElse(Double.NaN);
     double incumbentLoss = losses.getOrDefault(ModelSource.INCUMBENT, Double.NaN);
+    double initialLoss = losses.getOrDefault(ModelSource.INITIAL, Double.NaN);
     double boundedExcess = Math.min(Math.max(1, incumbentExcess), MAX_LOSS_RATIO);
     for (ModelSource source : SOURCES_BY_PREFERENCE) {
       double loss = losses.getOrDefault(source, Double.NaN);
@@ -30,6 +31,7 @@ record DeviceRule(ModelSource source, double excess) {
               ? Math.max(1, boundedExcess * computeLossRatio(loss, incumbentLoss))
               : 1;
       if (Double.isFinite(loss)
+          && (loss <= initialLoss || !Double.isFinite(initialLoss))
           && computeLossRatio(loss, lowestLoss) <= MAX_LOSS_RATIO
           && excess <= MAX_LOSS_RATIO) {
         return new DeviceRule(source, excess);
