@@ -504,6 +504,18 @@ paths:
       security: [admin: []]
       responses: *emptyResponses
   /v1/clients/{client_id}:
+    get:
+      operationId: get_client_status
+      tags: [operators]
+      summary: Show a client's group, last receipt, block and next upload
+      security: [admin: []]
+      parameters: [$ref: "#/components/parameters/ClientID"]
+      responses:
+        "200":
+          description: The client, which may have no record
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ClientStatus"}}
+        default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: erase_client
       tags: [operators]
@@ -645,6 +657,8 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string, description: For people; it may change}
+        request_id: {type: string, description: "The request_id of the node's log"}
+        traceparent: {type: string, description: "That header of the request, if it was valid"}
         next_upload_s: {type: integer, description: "With window_exhausted, or rate_limited for the check-in quota: the seconds until the client's next round"}
         code:
           type: string
@@ -753,6 +767,15 @@ components:
         index: {type: integer, description: "The position among all accepted updates, from 1; 0 in a private task"}
         balance: {type: number, description: "The weight in (0, 1] that offsets frequent reporting"}
         duplicate: {type: boolean}
+    ClientStatus:
+      type: object
+      properties:
+        blocked: {type: boolean}
+        group: {$ref: "#/components/schemas/GroupLabel"}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+        receipt_age_s: {type: integer, description: In task time}
+        next_upload_s: {type: integer, description: "The earliest invitation; rate limits and eligibility can delay it"}
+        deferral: {type: string, description: The reason of next_upload_s}
     EvaluationReport:
       type: object
       required: [ticket, served_loss]

@@ -105,6 +105,9 @@ type Problem struct {
 	Detail string `json:"detail"`
 	// NextUploadSeconds is as HeaderNextUpload. A client does not retry a request whose refusal has it.
 	NextUploadSeconds uint64 `json:"next_upload_s,omitempty"`
+	// RequestID is the request_id of the node's log. Traceparent repeats that header of the request.
+	RequestID   string `json:"request_id,omitempty"`
+	Traceparent string `json:"traceparent,omitempty"`
 }
 
 // NewProblem returns the problem for code, with a formatted detail message.
@@ -119,5 +122,8 @@ func NewProblem(code Code, format string, arguments ...any) *Problem {
 }
 
 func (p *Problem) Error() string {
+	if p.RequestID != "" {
+		return fmt.Sprintf("%s: %s (request ID %s)", p.Code, p.Detail, p.RequestID)
+	}
 	return string(p.Code) + ": " + p.Detail
 }

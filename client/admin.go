@@ -183,6 +183,15 @@ func (a *Admin) RemoveMember(ctx context.Context, nodeID uint64) (err error) {
 	return err
 }
 
+// GetClientStatus returns the client's group, last receipt, block and next upload.
+func (a *Admin) GetClientStatus(ctx context.Context, clientID string) (api.ClientStatus, error) {
+	path, err := formatClientPath(clientID)
+	if err != nil {
+		return api.ClientStatus{}, err
+	}
+	return getJSON[api.ClientStatus](ctx, a, path)
+}
+
 // BlockClient makes the cluster refuse the client's check-ins and uploads, in every task.
 func (a *Admin) BlockClient(ctx context.Context, clientID string) error {
 	return a.changeClient(ctx, http.MethodPut, clientID, "/block")

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
 )
 
@@ -23,8 +25,29 @@ func newClientCommand() *cobra.Command {
 			fmt.Fprintf(output, "Client %q is %s\n", change.ClientID, change.Result)
 		})
 	}
-	return newParentCommand("client", "Block, unblock or erase a client, in every task",
+	show := defineOperatorCommand(&cobra.Command{
+		Use: "show CLIENT_ID", Short: "Show a client's group, last receipt, block and next upload in one task",
+	}, func(call operatorCall) (api.ClientStatus, error) {
+		return call.admin.GetClientStatus(call.ctx, call.arguments[0])
+	}, printClientStatus)
+	return newParentCommand("client", "Show a client, or block, unblock or erase it in every task", show,
 		newChange("block", "blocked", "Refuse a client's check-ins and uploads", (*client.Admin).BlockClient),
 		newChange("unblock", "unblocked", "Reverse a block", (*client.Admin).UnblockClient),
 		newChange("erase", "erased", "Delete what the cluster holds about a client, except what deduplication needs", (*client.Admin).EraseClient))
+}
+
+func printClientStatus(output io.Writer, status api.ClientStatus) {
+	group, receipt, nextUpload := "-", "-", "now"
+	if last := status.Receipt; status.Group != nil {
+		group = status.Group.String()
+		receipt = fmt.Sprintf("sequence %d, epoch %d, %s ago", last.Sequence, last.Epoch, time.Duration(status.ReceiptAgeSeconds)*time.Second)
+	} else if last != nil {
+		receipt = fmt.Sprintf("sequence %d; the rest was erased", last.Sequence)
+	}
+	if status.Blocked {
+		nextUpload = "not while it is blocked"
+	} else if status.Deferral != "" {
+		nextUpload = fmt.Sprintf("in %s at the earliest (%s)", time.Duration(status.NextUploadSeconds)*time.Second, status.Deferral)
+	}
+	fmt.Fprintf(output, "Group\t%s\nLast receipt\t%s\nBlocked\t%t\nNext upload\t%s\n", group, receipt, status.Blocked, nextUpload)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -34,19 +35,26 @@ func (c *Coordinator) getStage(request api.CheckInRequest) pacing.Stage {
 	return pacing.StageInvited
 }
 
+// newPacingClient sets the fields that follow from the ledger.
+func newPacingClient(view *ledger.View, clientID string, record *ledgerpb.Client) pacing.Client {
+	client := pacing.Client{
+		IsNew:              record.Index == 0,
+		SecondsSinceUpdate: max(catalog.ConvertToSeconds(view.GetSealedTaskTime())-catalog.ConvertToSeconds(record.TaskTimeMilliseconds), 0),
+		Balance:            float64(view.ComputeBalance(record)) / grouping.BalanceOne,
+	}
+	if view.IsWindowExhausted(record) {
+		client.WindowSeconds = float64(computeNextUploadSeconds(view, clientID))
+	}
+	return client
+}
+
 // paceClient adds the invitation or the deferral of a client of group to reply, and what its round is sampled for.
 func (c *Coordinator) paceClient(
 	reply *api.CheckInReply, state *catalog.State, request api.CheckInRequest, record *ledgerpb.Client, group uint64, stage pacing.Stage,
 ) (err error) {
 	view, taskID, now := c.Ledger.GetView(), state.Task.ID, c.Now().Unix()
-	client := pacing.Client{
-		Stage: stage, IsEligible: state.Settings.IsEligible(request.ClientID, request.Attributes), IsNew: record.Index == 0,
-		SecondsSinceUpdate: max(catalog.ConvertToSeconds(view.GetSealedTaskTime())-catalog.ConvertToSeconds(record.TaskTimeMilliseconds), 0),
-		Balance:            float64(view.ComputeBalance(record)) / grouping.BalanceOne, Draw: rand.Float64(),
-	}
-	if view.IsWindowExhausted(record) {
-		client.WindowSeconds = float64(computeNextUploadSeconds(view, request.ClientID))
-	}
+	client := newPacingClient(view, request.ClientID, record)
+	client.Stage, client.IsEligible, client.Draw = stage, state.Settings.IsEligible(request.ClientID, request.Attributes), rand.Float64()
 	deferral := c.pacer.DecideCheckIn(pacing.Task{
 		Pacing: state.Settings.Pacing, IsPrivate: state.Privacy != nil, Group: state.Router.GetPacingGroup(group),
 		Capacity: c.getCapacity(state), NodeCount: c.countReachable(view.Control.Voters),

@@ -32,6 +32,8 @@ type exchange struct {
 	limits     *config.Limits
 
 	taskName string
+	// requestID is empty until getRequestID is called.
+	requestID string
 	// coordinator is that of the task. It is nil in a route that needs no token or no task.
 	coordinator     Coordinator
 	clientID        string

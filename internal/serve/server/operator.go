@@ -181,6 +181,10 @@ func (s *Server) removeMember(e *exchange) error {
 	return e.writeNoContent(e.coordinator.RemoveMember(e.ctx, nodeID))
 }
 
+func (s *Server) getClientStatus(e *exchange) error {
+	return e.writeResult(e.coordinator.GetClientStatus(e.ctx, e.clientID))
+}
+
 func (s *Server) setClientBlocked(e *exchange) error {
 	return e.writeNoContent(s.tasks.SetClientBlocked(e.ctx, e.clientID, e.request.Method == http.MethodPut))
 }

@@ -55,7 +55,8 @@ func (s *Server) newHandler(r route) http.Handler {
 				replyBytes.Add(float64(e.writtenBytes))
 			}
 			if slices.Equal(r.roles, adminRoles) && e.isOperator {
-				s.options.Logger.Info("admin request", "route", r.name, "task", e.taskName, "path", request.URL.Path, "status", e.status, "remote_address", request.RemoteAddr)
+				s.logRequest(r, e, slog.LevelInfo, "admin request", slog.String("task", e.taskName), slog.String("path", request.URL.Path),
+					slog.Int("status", e.status), slog.String("remote_address", request.RemoteAddr))
 			}
 		}()
 		s.serveRoute(r, e)
@@ -87,7 +88,7 @@ func (s *Server) serveRoute(r route, e *exchange) {
 func (s *Server) runRoute(r route, e *exchange) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			s.options.Logger.Error("handler panicked", "route", r.name, "panic", value, "stack", string(debug.Stack()))
+			s.logRequest(r, e, slog.LevelError, "handler panicked", slog.Any("panic", value), slog.String("stack", string(debug.Stack())))
 			err = api.NewProblem(api.CodeInternal, "internal error; the outcome is unknown")
 		}
 	}()
@@ -211,15 +212,15 @@ func (s *Server) checkOrigin(request *http.Request) error {
 // writeProblem is the only place that turns an error into a reply.
 func (s *Server) writeProblem(r route, e *exchange, err error) {
 	problem, isRefusal := errors.AsType[*api.Problem](err)
-	if !isRefusal {
-		if e.request.Context().Err() == nil {
-			s.failureLog.Do(func() { s.options.Logger.Warn("request failed", "route", r.name, "task", e.taskName, "error", err) })
-		}
+	if isRefusal {
+		s.logProblem(r, e, problem.Code, nil)
+	} else {
 		// The cause can name peers and files, which must not be disclosed to a client.
 		problem = api.NewProblem(api.CodeOutcomeUnknown, "the request may or may not have taken effect")
 		if e.isReadOnly() {
 			problem = api.NewProblem(api.CodeUnavailable, "the node could not read the cluster's state")
 		}
+		s.logProblem(r, e, problem.Code, err)
 		if e.isOperator {
 			// A node that stops serving cancels its requests.
 			if errors.Is(err, context.Canceled) {
@@ -230,11 +231,9 @@ func (s *Server) writeProblem(r route, e *exchange, err error) {
 	}
 	if e.status != 0 {
 		// Part of a stream is sent. Only a broken connection shows the caller that it is incomplete.
-		s.options.Logger.Debug("reply aborted", "route", r.name, "error", err)
 		panic(http.ErrAbortHandler)
 	}
 	s.metrics.problems.WithLabelValues(string(problem.Code)).Inc()
-	s.options.Logger.LogAttrs(e.ctx, slog.LevelDebug, "request refused", slog.String("route", r.name), slog.String("code", string(problem.Code)))
 	switch problem.Status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		e.Header().Set("Retry-After", strconv.Itoa(s.retryDelay.drawSeconds(problem.Code == api.CodeOverloaded)))
@@ -246,7 +245,9 @@ func (s *Server) writeProblem(r route, e *exchange, err error) {
 		e.Header().Set("Connection", "close")
 	}
 	mustDiscard := e.prepareEarlyReply()
-	e.mustDiscardBody = e.writeDocument(problem.Status, problemContentType, problem) == nil && mustDiscard
+	document := *problem // Several requests can share problem.
+	document.RequestID, document.Traceparent = e.getRequestID(), e.getTraceparent()
+	e.mustDiscardBody = e.writeDocument(problem.Status, problemContentType, &document) == nil && mustDiscard
 }
 
 // isReadOnly reports whether the request changes no state, even if it succeeds.

@@ -80,6 +80,7 @@ func (s *Server) listAPIRoutes() []route {
 		{"add_member", "POST /v1/members", adminRoles, s.addMember},
 		{"replace_member", "PUT /v1/members/{id}", adminRoles, s.replaceMember},
 		{"remove_member", "DELETE /v1/members/{id}", adminRoles, s.removeMember},
+		{"get_client_status", "GET /v1/clients/{client_id}", adminRoles, s.getClientStatus},
 		{"block_client", "PUT /v1/clients/{client_id}/block", adminRoles, s.setClientBlocked},
 		{"unblock_client", "DELETE /v1/clients/{client_id}/block", adminRoles, s.setClientBlocked},
 		{"erase_client", "DELETE /v1/clients/{client_id}", adminRoles, s.eraseClient},

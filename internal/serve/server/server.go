@@ -35,8 +35,6 @@ const (
 	maxFrameBytes = 64 << 10
 	// connectionWindowBytes lets a load balancer multiplex about 20 uploads of 200 KB on one connection.
 	connectionWindowBytes = 4<<20 - 1
-	// failureLogInterval keeps an outage from writing one log line for each request.
-	failureLogInterval = time.Second
 )
 
 // TaskSet is the replicated service behind the endpoints.
@@ -92,6 +90,7 @@ type Coordinator interface {
 	GetGroupHistory(ctx context.Context, group uint64) (api.GroupHistory, error)
 	ListEvents(ctx context.Context, query api.EventQuery) (api.EventList, error)
 	GetStatus() api.Status
+	GetClientStatus(ctx context.Context, clientID string) (api.ClientStatus, error)
 	GetSettings(ctx context.Context) (api.Settings, error)
 	Operate(ctx context.Context, operation api.Operation) (api.Event, error)
 	Flush(ctx context.Context, request api.FlushRequest) (api.FlushReply, error)
@@ -124,20 +123,20 @@ type Options struct {
 // Server serves the API over HTTP/1.1 and HTTP/2.
 type Server struct {
 	// tasks may be read only once hasTasks is true.
-	tasks           TaskSet
-	hasTasks        atomic.Bool
-	options         Options
-	http            *http.Server
-	mux             *http.ServeMux
-	metrics         *metrics
-	connections     *connectionTable
-	clients         *clientLimiter
-	retryDelay      retryDelay
-	anonymous       anonymousReplies
-	anonymousMemory *anonymousBudget
-	operatorMemory  *semaphore.Weighted
-	crossOrigin     http.CrossOriginProtection
-	failureLog      rate.Sometimes
+	tasks              TaskSet
+	hasTasks           atomic.Bool
+	options            Options
+	http               *http.Server
+	mux                *http.ServeMux
+	metrics            *metrics
+	connections        *connectionTable
+	clients            *clientLimiter
+	retryDelay         retryDelay
+	anonymous          anonymousReplies
+	anonymousMemory    *anonymousBudget
+	operatorMemory     *semaphore.Weighted
+	crossOrigin        http.CrossOriginProtection
+	problemLogLimiters map[api.Code]*rate.Limiter
 }
 
 // New returns a Server for tasks. options.Limits must be valid. If tasks is nil, the Server is unavailable until SetTasks.
@@ -146,12 +145,12 @@ func New(tasks TaskSet, options Options) (*Server, error) {
 		options.isBusy = areProcessorsBusy
 	}
 	s := &Server{
-		tasks:           tasks,
-		options:         options,
-		mux:             http.NewServeMux(),
-		anonymousMemory: newAnonymousBudget(),
-		operatorMemory:  semaphore.NewWeighted(2 * task.MaxTaskBytes),
-		failureLog:      rate.Sometimes{Interval: failureLogInterval},
+		tasks:              tasks,
+		options:            options,
+		mux:                http.NewServeMux(),
+		anonymousMemory:    newAnonymousBudget(),
+		operatorMemory:     semaphore.NewWeighted(2 * task.MaxTaskBytes),
+		problemLogLimiters: newProblemLogLimiters(),
 	}
 	s.hasTasks.Store(tasks != nil)
 	var err error

@@ -1,0 +1,15 @@
+package api
+
+// ClientStatus is the reply to GET /v1/clients/{client_id}: what one task records about a client.
+type ClientStatus struct {
+	Blocked bool `json:"blocked"`
+	// Group is the live successor of the receipt's group. It is nil if the client has no update or was erased.
+	Group *GroupLabel `json:"group,omitempty"`
+	// Receipt is that of the last accepted update. An erasure leaves only its sequence.
+	Receipt *Receipt `json:"receipt,omitempty"`
+	// ReceiptAgeSeconds is in task time, and is 0 without a Group.
+	ReceiptAgeSeconds uint64 `json:"receipt_age_s,omitempty"`
+	// NextUploadSeconds is the earliest invitation, for the reason Deferral. Rate limits and eligibility can delay it.
+	NextUploadSeconds uint64         `json:"next_upload_s"`
+	Deferral          DeferralReason `json:"deferral,omitempty"`
+}
