@@ -58,7 +58,8 @@ func (n *Node) probeMember(ctx context.Context, member *api.Member) error {
 	if !slices.ContainsFunc(status.Members, isVoting) {
 		return errors.New("it does not vote yet")
 	}
-	member.Zone = string(reply[max(zoneOffset, 0):])
+	// The reply is more recent than the caller's value of Reachable.
+	member.Reachable, member.Zone = true, string(reply[max(zoneOffset, 0):])
 	return nil
 }
 

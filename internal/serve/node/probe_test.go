@@ -80,3 +80,12 @@ func TestFollowerThatCannotDialItsLeaderIsNotReady(t *testing.T) {
 		require.NoError(c, c.nodes[followerID].CheckReady())
 	})
 }
+
+func TestProbeCountsMemberThatAnswersAsReachable(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		members := c.getCoordinator(1).GetStatus().Members
+		members[2].Reachable = false
+		c.nodes[1].ProbeMembers(c.ctx, members)
+		require.True(c, members[2].Reachable && members[2].UnavailableReason == "", "got %+v, expected a reachable member", members[2])
+	})
+}
