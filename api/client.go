@@ -99,6 +99,8 @@ type TaskOptions struct {
 	// Frozen names tensors that are served verbatim. Tensors that are empty, are not
 	// floating point or hold an infinity are frozen without being named.
 	Frozen []string `json:"frozen,omitempty"`
+	// External describes further frozen tensors, which are not in the body.
+	External map[string]ExternalTensor `json:"external,omitempty"`
 	// Aliases maps the name of a tied weight to the name of the tensor that stores it.
 	Aliases map[string]string `json:"aliases,omitempty"`
 	// Statistics overrides, for single tensors, which ones are recognized as running statistics.
@@ -130,6 +132,8 @@ type Task struct {
 	Metrics []string `json:"metrics,omitempty"`
 	// Format is the value of MetadataFormat in the initial model, if it had one.
 	Format string `json:"format,omitempty"`
+	// Graph describes the body of GET /v1/task/graph. It is nil if the task has no gradient graph.
+	Graph *File `json:"graph,omitempty"`
 }
 
 // MetadataFormat is the safetensors metadata key in which Hugging Face's libraries name a model's framework, such as "pt".
@@ -144,7 +148,18 @@ type TensorSchema struct {
 	Aliases   []string `json:"aliases,omitempty"`
 	// Statistic is empty unless the tensor is a running statistic. Such a tensor is also Trainable.
 	Statistic Statistic `json:"statistic,omitempty"`
+	// SHA256 is empty unless the tensor is an ExternalTensor.
+	SHA256 string `json:"sha256,omitempty"`
 }
+
+// IsExternal reports whether the app supplies the tensor.
+func (t TensorSchema) IsExternal() bool { return t.SHA256 != "" }
+
+// GetExternal returns the description of a tensor that IsExternal.
+func (t TensorSchema) GetExternal() ExternalTensor { return ExternalTensor{t.DType, t.Shape, t.SHA256} }
+
+// IsServedFrozen reports whether the tensor is in the body of GET /v1/task/frozen.
+func (t TensorSchema) IsServedFrozen() bool { return !t.Trainable && !t.IsExternal() }
 
 // Statistic is the kind of a running statistic, such as BatchNorm's. Clients upload its delta like that of any
 // trainable tensor, and the cluster serves the mean of their values.

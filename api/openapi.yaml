@@ -87,6 +87,23 @@ paths:
       summary: Get the frozen tensors, each in the dtype that the task was created with
       security: [client: [], admin: []]
       parameters:
+        - {name: external, in: query, description: "Required if the task has an external tensor, which the client must verify", schema: {type: string, enum: [omit]}}
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/Range"
+        - $ref: "#/components/parameters/IfRange"
+      responses:
+        "200": {$ref: "#/components/responses/Immutable"}
+        "206": {$ref: "#/components/responses/Range"}
+        "304": {$ref: "#/components/responses/NotModified"}
+        "416": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/task/graph:
+    get:
+      operationId: get_graph
+      tags: [clients]
+      summary: Get the gradient graph, an ONNX file
+      security: [client: [], admin: []]
+      parameters:
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Range"
         - $ref: "#/components/parameters/IfRange"
@@ -707,6 +724,7 @@ components:
       type: object
       properties:
         frozen: {type: array, items: {type: string}, description: Tensors that are served verbatim and left out of updates}
+        external: {type: object, additionalProperties: {$ref: "#/components/schemas/ExternalTensor"}, description: Frozen tensors that are not in the body}
         statistics: {type: object, additionalProperties: {type: string, enum: [mean, variance, none]}, description: Overrides which tensors are running statistics}
         aliases: {type: object, additionalProperties: {type: string}, description: Maps a tied weight to the tensor that stores it}
         signature_size: {type: integer}
@@ -743,6 +761,18 @@ components:
         privacy: {$ref: "#/components/schemas/PrivacyOptions"}
         metrics: {type: array, items: {type: string}, description: The names that a MetricsReport may have}
         format: {type: string, description: The safetensors metadata "format" of the initial model}
+        graph: {$ref: "#/components/schemas/File"}
+    File:
+      type: object
+      properties:
+        sha256: {type: string}
+        bytes: {type: integer}
+    ExternalTensor:
+      type: object
+      properties:
+        dtype: {type: string}
+        shape: {type: array, items: {type: integer}}
+        sha256: {type: string, description: "Of the little-endian, row-major data, in lowercase hexadecimal digits"}
     TensorSchema:
       type: object
       properties:
@@ -752,6 +782,7 @@ components:
         trainable: {type: boolean}
         statistic: {type: string, enum: [mean, variance, unknown], description: "Set for a running statistic, which is uploaded as a delta, averaged, and always served as F32. An unknown one can also be a weight"}
         aliases: {type: array, items: {type: string}}
+        sha256: {type: string, description: Set for an external tensor}
     Limits:
       type: object
       properties:

@@ -142,6 +142,19 @@ func (a *Admin) ExportWorkingModel(ctx context.Context, group uint64) (api.Model
 	return a.downloadModel(ctx, fmt.Sprintf("/v1/groups/%d/working-model", group))
 }
 
+// ExportGraph returns the task's gradient graph.
+func (a *Admin) ExportGraph(ctx context.Context) ([]byte, error) {
+	return a.downloadBody(ctx, graphBody.path)
+}
+
+func (a *Admin) downloadBody(ctx context.Context, path string) (content []byte, _ error) {
+	err := a.sender.download(ctx, a.newRequest(http.MethodGet, path, ""), partialBody{}, maxReplyBytes, func(body []byte) error {
+		content = body
+		return nil
+	})
+	return content, err
+}
+
 // Flush returns once every update that was acknowledged before the call is published.
 // A retry after a lost reply adds flush.AdvanceSeconds to the task time again.
 func (a *Admin) Flush(ctx context.Context, flush api.FlushRequest) (reply api.FlushReply, err error) {

@@ -22,6 +22,7 @@ import (
 const (
 	referenceFileName = "reference"
 	frozenFileName    = "frozen"
+	graphFileName     = "graph"
 	baseFileName      = "base"
 	checksumBytes     = 8
 )

@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -49,9 +50,12 @@ type Options struct {
 	Encoding                                            api.Encoding
 	UploadEncoding, DownloadEncoding, SignatureEncoding api.Encoding
 
-	// CacheDirectory keeps the reference, the frozen tensors and the base of packed models across restarts.
+	// CacheDirectory keeps the reference, the frozen tensors, the graph and the base of packed models across restarts.
 	// One process at a time uses it. If it is empty, every Connect downloads them.
 	CacheDirectory string
+	// ExternalTensors supplies the frozen tensors of which the task has only digests. Connect verifies them, and ignores
+	// other names. They become part of Model.Frozen, so their data must not change.
+	ExternalTensors map[string]Tensor
 	// UseModelURLs downloads each model from its immutable URL instead of in the reply to the check-in. It is off
 	// because it adds a request. Set it if an HTTP cache is in front of the nodes. See journal/packed-encoding.md.
 	UseModelURLs bool
@@ -149,6 +153,9 @@ func (c *Cluster) GetTask() api.Task {
 	if schema.Privacy != nil {
 		schema.Privacy = new(*schema.Privacy)
 	}
+	if schema.Graph != nil {
+		schema.Graph = new(*schema.Graph)
+	}
 	return schema
 }
 
@@ -216,8 +223,16 @@ func (c *Cluster) loadTask(ctx context.Context, options Options) error {
 	c.uploadDType, _ = tensor.GetDType(options.UploadEncoding)
 	c.signatureDType, _ = tensor.GetDType(options.SignatureEncoding)
 	c.downloadEncoding, c.packsUploads = options.DownloadEncoding, options.UploadEncoding == api.EncodingPacked
+	external, err := selectExternalTensors(options.ExternalTensors, schema.Tensors)
+	if err != nil {
+		return err
+	}
 	c.latestBase.Store(c.loadBase())
-	return c.loadReference(ctx)
+	if err := c.loadReference(ctx); err != nil {
+		return err
+	}
+	maps.Copy(c.reference.Frozen, external)
+	return nil
 }
 
 // downloadTask takes the token and the retry options from r.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -30,28 +31,54 @@ type immutableBody struct {
 var (
 	referenceBody = immutableBody{referenceFileName, taskPath + "/reference?form=compact", "&compression=" + api.CompressionPlanes, task.ExpandReference}
 	frozenBody    = immutableBody{fileName: frozenFileName, path: taskPath + "/frozen"}
+	graphBody     = immutableBody{fileName: graphFileName, path: taskPath + "/graph"}
 )
 
 // loadReference sets the reference model, its frozen tensors and the sketches.
 func (c *Cluster) loadReference(ctx context.Context) error {
-	if err := c.loadImmutable(ctx, referenceBody, c.decodeReference); err != nil || c.reference.Frozen != nil {
+	if err := c.loadImmutable(ctx, referenceBody, withParsedFile(c.decodeReference)); err != nil || c.reference.Frozen != nil {
 		return err
 	}
-	return c.loadImmutable(ctx, frozenBody, func(file *tensor.File) (err error) {
+	source := frozenBody
+	if slices.ContainsFunc(c.task.Load().Tensors, api.TensorSchema.IsExternal) {
+		source.path += "?" + api.ExternalParameter + "=" + api.FrozenOmit
+	}
+	return c.loadImmutable(ctx, source, withParsedFile(func(file *tensor.File) (err error) {
 		c.reference.Frozen, err = selectFrozenTensors(file, c.task.Load().Tensors)
 		return err
-	})
+	}))
 }
 
-// loadImmutable decodes the cache file of source, or else downloads the body and stores it in that file.
-func (c *Cluster) loadImmutable(ctx context.Context, source immutableBody, decode func(*tensor.File) error) error {
-	decodeBody := func(body []byte) error {
+// GetGraph returns the task's gradient graph, from which the application creates a GraphRunner.
+// It downloads the graph unless Options.CacheDirectory has it.
+func (c *Cluster) GetGraph(ctx context.Context) (graph []byte, _ error) {
+	expected := c.task.Load().Graph
+	if expected == nil {
+		return nil, errors.New("the task has no graph; create it with acfl task create --graph")
+	}
+	err := c.loadImmutable(ctx, graphBody, func(body []byte) error {
+		if actual := api.DescribeFile(body); actual != *expected {
+			return fmt.Errorf("the graph has SHA-256 %s, expected %s", actual.SHA256, expected.SHA256)
+		}
+		graph = body
+		return nil
+	})
+	return graph, err
+}
+
+// withParsedFile returns a decoder of safetensors bodies.
+func withParsedFile(decode func(*tensor.File) error) func(body []byte) error {
+	return func(body []byte) error {
 		file, err := tensor.Parse(body)
 		if err == nil {
 			err = decode(file)
 		}
 		return describeInvalidModel(err)
 	}
+}
+
+// loadImmutable decodes the cache file of source, or else downloads the body and stores it in that file.
+func (c *Cluster) loadImmutable(ctx context.Context, source immutableBody, decodeBody func([]byte) error) error {
 	// A key without this prefix is of release 0.3.0 or older, and can label another task's body.
 	cacheKey := "verified" + source.path
 	storedKey, storedBody := c.loadCacheFile(source.fileName)
@@ -111,11 +138,11 @@ func decodeSketch(file *tensor.File, t api.TensorSchema, signatureSize int) (ske
 	return sketch{buckets, weights.Decode()}, nil
 }
 
-// selectFrozenTensors returns views of the frozen tensors in file.
+// selectFrozenTensors returns views of the frozen tensors in file, which has no external ones.
 func selectFrozenTensors(file *tensor.File, schema []api.TensorSchema) (map[string]Tensor, error) {
 	tensors := map[string]Tensor{}
 	for _, t := range schema {
-		if t.Trainable {
+		if !t.IsServedFrozen() {
 			continue
 		}
 		frozen, found := file.FindTensor(t.Name)

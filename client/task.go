@@ -19,6 +19,10 @@ type TaskSpec struct {
 	Shapes map[string][]int
 	// Frozen tensors have any dtype, are served verbatim, and are left out of updates.
 	Frozen map[string]Tensor
+	// External tensors are frozen too, but the task records only their digests. See Options.ExternalTensors.
+	External map[string]Tensor
+	// Graph, if not nil, is the ONNX file for a GraphLearner.
+	Graph []byte
 	// SignatureScales optionally multiplies each gradient element before it is sketched.
 	SignatureScales Parameters
 	Options         api.TaskOptions
@@ -43,8 +47,17 @@ func EncodeTask(spec TaskSpec) ([]byte, error) {
 		if _, found := spec.Parameters[name]; found {
 			return nil, fmt.Errorf("tensor %q is in both Parameters and Frozen", name)
 		}
-		builder.AddTensor(tensor.Tensor{Name: name, DType: tensor.DType(frozen.DType), Shape: frozen.Shape, Data: frozen.Data})
+		builder.AddTensor(frozen.withName(name))
 	}
+	if spec.Graph != nil {
+		builder.AddTensor(task.NewGraphTensor(spec.Graph))
+	}
+	external := map[string]api.ExternalTensor{}
+	maps.Copy(external, spec.Options.External)
+	for name, source := range spec.External {
+		external[name] = task.DescribeExternal(source.withName(name))
+	}
+	spec.Options.External = external
 	spec.Options.Frozen = slices.Concat(spec.Options.Frozen, slices.Sorted(maps.Keys(spec.Frozen)))
 	options, err := json.Marshal(spec.Options)
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 )
 
 // etagTaskPattern matches a node's ETag, which starts with at least 16 digits of the task ID. A proxy's own ETag names no task.
-var etagTaskPattern = regexp.MustCompile(`^(?:W/)?"([0-9a-f]{16})(?:-[0-9a-f]{32}-|[0-9a-f]*(?:-comp|[+]frozen))`)
+var etagTaskPattern = regexp.MustCompile(`^(?:W/)?"([0-9a-f]{16})(?:-[0-9a-f]{32}-|[0-9a-f]*(?:-comp|[+]frozen|[+]graph))`)
 
 // verifyReplyTask rejects a body of another task. The error is permanent if the task was replaced, and retryable if the reply is stale.
 func (c *Cluster) verifyReplyTask(ctx context.Context, header http.Header, token TokenFunc) error {

@@ -25,9 +25,11 @@ func newModelCommand() *cobra.Command {
 		Short: "Write the model of a group, or of its successor, as float32 safetensors",
 		Long: `Write the model of a group, or of its successor, as float32 safetensors. The metadata holds the task's
 frozen tensors, aliases, signature size, client_config and privacy options, so that "acfl task create FILE" keeps them.
+Of an external tensor it holds only the digest. The task's graph is a separate file; see --graph.
 If FILE is -, the model goes to standard output and the result to standard error.`,
 	}
 	working := export.Flags().Bool("working", false, "export the plain sum of all applied updates; the task must have been created with --audit")
+	graphPath := export.Flags().String("graph", "", "also write the task's gradient graph to this `file`")
 	defineOperatorCommand(export, func(call operatorCall) (exportResult, error) {
 		group, err := call.resolveGroup("GROUP", call.arguments[0])
 		if err != nil {
@@ -44,6 +46,11 @@ If FILE is -, the model goes to standard output and the result to standard error
 		schema, err := call.admin.GetTask(call.ctx)
 		if err != nil {
 			return exportResult{}, err
+		}
+		if export.Flags().Changed("graph") {
+			if err := call.exportGraph(*graphPath); err != nil {
+				return exportResult{}, err
+			}
 		}
 		file, err := tensor.Parse(model.Body)
 		if err != nil {
@@ -65,12 +72,26 @@ If FILE is -, the model goes to standard output and the result to standard error
 	return newParentCommand("model", "Export a group's model", export)
 }
 
+func (call operatorCall) exportGraph(path string) error {
+	graph, err := call.admin.ExportGraph(call.ctx)
+	if err != nil {
+		return err
+	}
+	return call.writeFile(path, func(file io.Writer) error {
+		_, err := file.Write(graph)
+		return err
+	})
+}
+
 // getTaskOptions returns the options that give a new task the same schema.
 func getTaskOptions(schema api.Task) api.TaskOptions {
 	options := api.TaskOptions{Aliases: map[string]string{}, SignatureSize: schema.SignatureSize, ClientConfig: schema.ClientConfig, Privacy: schema.Privacy}
 	options.Statistics = task.ListStatisticOverrides(schema.Tensors)
+	options.External = map[string]api.ExternalTensor{}
 	for _, t := range schema.Tensors {
-		if !t.Trainable {
+		if t.IsExternal() {
+			options.External[t.Name] = t.GetExternal()
+		} else if !t.Trainable {
 			options.Frozen = append(options.Frozen, t.Name)
 		}
 		for _, alias := range t.Aliases {

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +32,8 @@ acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" 
 	var options api.TaskOptions
 	flags := create.Flags()
 	flags.StringSliceVar(&options.Frozen, "frozen", nil, "`names` of tensors that are served but not trained")
+	basePath := flags.String("external", "", "safetensors `checkpoint` with the frozen tensors that the app ships; the task records only their digests")
+	graphPath := flags.String("graph", "", "ONNX `file` from acfl.torch.export_graph, with which clients train without Python")
 	flags.StringToStringVar(&options.Aliases, "alias", nil, "tied weights, as `ALIAS=TENSOR`")
 	statistics := flags.StringToString("statistic", nil, "running statistics beyond those of PyTorch, Keras and Flax, as `TENSOR=KIND`; KIND is mean, variance or none")
 	flags.IntVar(&options.SignatureSize, "signature-size", 0, fmt.Sprintf("element `count` of a signature (default %d)", task.DefaultSignatureSize))
@@ -58,6 +63,16 @@ acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" 
 		file, err := task.ReadCheckpoint(call.arguments[0])
 		if err != nil {
 			return created, err
+		}
+		if flags.Changed("external") {
+			if options.External, err = extractExternalTensors(file, *basePath); err != nil {
+				return created, fmt.Errorf("--external: %w", err)
+			}
+		}
+		if flags.Changed("graph") {
+			if err := replaceGraph(file, *graphPath); err != nil {
+				return created, fmt.Errorf("--graph: %w", err)
+			}
 		}
 		body, err := overrideTaskOptions(file, options)
 		if err != nil {
@@ -140,6 +155,42 @@ func printTaskList(output io.Writer, list api.TaskList) {
 	}
 }
 
+// extractExternalTensors describes the tensors of the checkpoint at basePath, and removes their copies from model.
+func extractExternalTensors(model *tensor.File, basePath string) (map[string]api.ExternalTensor, error) {
+	base, err := task.ReadCheckpoint(basePath)
+	if err != nil {
+		return nil, err
+	}
+	descriptions := map[string]api.ExternalTensor{}
+	for _, source := range base.Tensors {
+		descriptions[source.Name] = task.DescribeExternal(source)
+		if stored, isStored := model.FindTensor(source.Name); isStored {
+			if err := task.VerifyExternal(stored, descriptions[source.Name]); err != nil {
+				return nil, fmt.Errorf("the model differs from %s: %w", basePath, err)
+			}
+		}
+	}
+	model.Tensors = slices.DeleteFunc(model.Tensors, func(t tensor.Tensor) bool { return descriptions[t.Name].SHA256 != "" })
+	// The base's metadata names its tied weights.
+	metadata := maps.Clone(base.Metadata)
+	maps.DeleteFunc(metadata, func(_, target string) bool { return descriptions[target].SHA256 == "" })
+	if len(metadata) > 0 {
+		maps.Copy(metadata, model.Metadata)
+		model.Metadata = metadata
+	}
+	return descriptions, nil
+}
+
+func replaceGraph(model *tensor.File, graphPath string) error {
+	graph, err := os.ReadFile(graphPath)
+	if err != nil {
+		return err
+	}
+	model.Tensors = slices.DeleteFunc(model.Tensors, func(t tensor.Tensor) bool { return t.Name == api.GraphTensor })
+	model.Tensors = append(model.Tensors, task.NewGraphTensor(graph))
+	return nil
+}
+
 // overrideTaskOptions encodes file with the non-zero fields of overrides in its metadata.
 func overrideTaskOptions(file *tensor.File, overrides api.TaskOptions) ([]byte, error) {
 	// A flag for one privacy option must not reset the file's epsilon to the default.
@@ -176,8 +227,12 @@ func printTask(output io.Writer, schema api.Task) {
 	if schema.Privacy != nil {
 		fmt.Fprintf(output, "Privacy: %s\n", describePrivacy(*schema.Privacy))
 	}
-	fmt.Fprintln(output, "TENSOR\tDTYPE\tSHAPE\tTRAINABLE\tALIASES\tSTATISTIC")
+	if schema.Graph != nil {
+		fmt.Fprintf(output, "Graph: %d bytes, SHA-256 %s\n", schema.Graph.ByteCount, schema.Graph.SHA256)
+	}
+	fmt.Fprintln(output, "TENSOR\tDTYPE\tSHAPE\tTRAINABLE\tALIASES\tSTATISTIC\tEXTERNAL")
 	for _, t := range schema.Tensors {
-		fmt.Fprintf(output, "%q\t%s\t%v\t%t\t%q\t%s\n", t.Name, t.DType, t.Shape, t.Trainable, t.Aliases, cmp.Or(t.Statistic, api.StatisticNone))
+		fmt.Fprintf(output, "%q\t%s\t%v\t%t\t%q\t%s\t%.16s\n",
+			t.Name, t.DType, t.Shape, t.Trainable, t.Aliases, cmp.Or(t.Statistic, api.StatisticNone), cmp.Or(t.SHA256, "-"))
 	}
 }

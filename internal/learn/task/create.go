@@ -105,6 +105,9 @@ func parseWithAliases(body []byte, aliases map[string]string) (_ *Task, definiti
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := created.validateGraph(); err != nil {
+		return nil, nil, err
+	}
 	if created.ParameterCount >= minRoundedParameterCount && roundSignatureScales(file) {
 		unroundedID := created.ID
 		body = encodeWithMetadata(file, addedMetadata)
@@ -138,10 +141,15 @@ func (t *Task) MatchesID(id string) bool { return id == t.ID || slices.Contains(
 // findTiedWeights returns the aliases that safetensors.torch.save_model records: it stores one name of a shared
 // tensor, and maps each other name to that one in the metadata.
 func findTiedWeights(file *tensor.File) map[string]string {
+	options, _ := parseOptions(file.Metadata[api.MetadataTaskOptions]) // parseWithAliases reports the error.
+	hasTensor := func(name string) bool {
+		_, isStored := file.FindTensor(name)
+		_, isExternal := options.External[name]
+		return isStored || isExternal
+	}
 	aliases := map[string]string{}
 	for key, value := range file.Metadata {
-		_, isKeyStored := file.FindTensor(key)
-		if _, isValueStored := file.FindTensor(value); isValueStored && !isKeyStored {
+		if hasTensor(value) && !hasTensor(key) {
 			aliases[key] = value
 		}
 	}

@@ -68,6 +68,9 @@ type Task struct {
 	Privacy *api.PrivacyOptions
 	// Format is the value of api.MetadataFormat in the definition.
 	Format string
+	// Graph is the gradient graph, which aliases the definition. GraphFile is nil if there is none.
+	Graph     []byte
+	GraphFile *api.File
 
 	// earlierIDs are the other IDs that earlier releases gave to the body of ParseNew.
 	earlierIDs []string
@@ -116,9 +119,17 @@ func Parse(body []byte) (*Task, error) {
 	for _, source := range file.Tensors {
 		if strings.HasPrefix(source.Name, api.SignatureScalePrefix) {
 			scales = append(scales, source)
-		} else if err := t.addTensor(source, slices.Contains(options.Frozen, source.Name)); err != nil {
+		} else if source.Name == api.GraphTensor {
+			err = t.setGraph(source)
+		} else {
+			err = t.addTensor(source, slices.Contains(options.Frozen, source.Name))
+		}
+		if err != nil {
 			return nil, err
 		}
+	}
+	if err := t.addExternalTensors(options.External); err != nil {
+		return nil, err
 	}
 	if t.ParameterCount = len(t.InitialParameters); t.ParameterCount == 0 {
 		return nil, api.NewProblem(api.CodeMissingTensor, "the model has no trainable tensor")
@@ -309,6 +320,14 @@ func (t *Task) setID(statisticOverrides map[string]api.Statistic) {
 	}
 	if t.Privacy != nil {
 		_ = encoder.Encode([]any{"privacy", t.Privacy.Epsilon, t.Privacy.WindowSeconds, t.Privacy.ClipNorm})
+	}
+	for _, schema := range t.Tensors {
+		if schema.IsExternal() {
+			_ = encoder.Encode([]any{"external", schema.Name, schema.SHA256})
+		}
+	}
+	if t.GraphFile != nil {
+		_ = encoder.Encode([]any{"graph", t.GraphFile.SHA256})
 	}
 	hash.Sum(t.digest[:0])
 	t.ID = hex.EncodeToString(t.digest[:idBytes])

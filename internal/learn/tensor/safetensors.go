@@ -46,6 +46,9 @@ var bitsByDType = map[DType]int{
 	"I64": 64, "U64": 64, F64: 64, "C64": 64,
 }
 
+// IsKnown reports whether Parse accepts d.
+func (d DType) IsKnown() bool { return bitsByDType[d] > 0 }
+
 // Tensor is a named array in row-major, little-endian layout.
 type Tensor struct {
 	Name  string

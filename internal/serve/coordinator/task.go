@@ -49,6 +49,7 @@ func (c *Coordinator) GetTask(ctx context.Context) (api.Task, error) {
 		Privacy:         state.Task.Privacy,
 		Metrics:         metric.ListNames(state.Settings.Metrics),
 		Format:          state.Task.Format,
+		Graph:           state.Task.GraphFile,
 	}, nil
 }
 
@@ -86,6 +87,18 @@ func (c *Coordinator) cacheReference(definition *task.Task, form api.ReferenceFo
 		return api.Model{ETag: `"` + name + `"`, Body: body}
 	}))
 	return getReference.(func() api.Model)()
+}
+
+// GetGraph returns the task's gradient graph.
+func (c *Coordinator) GetGraph(ctx context.Context) (api.Model, error) {
+	state, err := c.readState(ctx)
+	if err != nil {
+		return api.Model{}, err
+	}
+	if state.Task.GraphFile == nil {
+		return api.Model{}, api.NewProblem(api.CodeNotFound, "task %q has no graph; create it with acfl task create --graph", c.TaskName)
+	}
+	return api.Model{ETag: `"` + state.Task.ID + `+graph"`, Body: state.Task.Graph}, nil
 }
 
 // AddFrozenTensors is task.Task.AddFrozenTensors for the coordinator's task.

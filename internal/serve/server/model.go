@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -100,7 +101,22 @@ func (s *Server) getFrozenTensors(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	// An earlier library would train with whatever values the app has for the tensors that the reply lacks.
+	index := slices.IndexFunc(description.Tensors, api.TensorSchema.IsExternal)
+	if index >= 0 && e.request.URL.Query().Get(api.ExternalParameter) != api.FrozenOmit {
+		return api.NewProblem(api.CodeInvalidRequest,
+			"tensor %q is external, so the client must verify it and send %s=%s; upgrade the client library to 0.4 or later",
+			description.Tensors[index].Name, api.ExternalParameter, api.FrozenOmit)
+	}
 	return s.serveModel(e, api.Model{ETag: `"` + description.TaskID + `"`}, true, immutableCacheControl)
+}
+
+func (s *Server) getGraph(e *exchange) error {
+	graph, err := e.coordinator.GetGraph(e.ctx)
+	if err != nil {
+		return err
+	}
+	return s.serveModel(e, graph, false, immutableCacheControl)
 }
 
 func (s *Server) getNamedModel(e *exchange) error {

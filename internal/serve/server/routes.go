@@ -56,6 +56,7 @@ func (s *Server) listAPIRoutes() []route {
 		{"report_metrics", "POST /v1/clients/{client_id}/metrics", clientRoles, s.reportMetrics},
 		{"list_client_tasks", "GET /v1/clients/{client_id}/tasks", clientRoles, s.listClientTasks},
 		{"get_frozen_tensors", "GET /v1/task/frozen", modelRoles, s.getFrozenTensors},
+		{"get_graph", "GET /v1/task/graph", modelRoles, s.getGraph},
 		{"upload", "PUT /v1/clients/{client_id}/updates/{sequence}", clientRoles, s.uploadUpdate},
 		{"resume_upload", "POST /v1/clients/{client_id}/updates/{sequence}", clientRoles, s.uploadUpdate},
 		{"get_latest_receipt", "GET /v1/clients/{client_id}/updates/latest", clientRoles, s.getLatestReceipt},

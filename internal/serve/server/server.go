@@ -65,6 +65,7 @@ type TaskSet interface {
 type Coordinator interface {
 	GetTask(ctx context.Context) (api.Task, error)
 	GetReference(ctx context.Context, form api.ReferenceForm) (api.Model, error)
+	GetGraph(ctx context.Context) (api.Model, error)
 	// AddFrozenTensors completes the body of a model, which holds only trainable tensors.
 	AddFrozenTensors(ctx context.Context, body []byte) (parts [][]byte, err error)
 
