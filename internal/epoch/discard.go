@@ -62,7 +62,7 @@ func (e *editor) addDiscardOutcomes() {
 	for _, tally := range e.publish.Tallies {
 		discardedCount += tally.DiscardedCount
 	}
-	if state := e.sealed.state; discardedCount > 0 || len(state.Recoveries)+len(state.ResetSeedIDs) > 0 {
+	if state := e.sealed.state; discardedCount > 0 || state.HasLostBase || len(state.Recoveries)+len(state.ResetSeedIDs) > 0 {
 		evidence := fmt.Appendf(nil, `{"discarded_update_count":%d}`, discardedCount)
 		e.addEvents(engine.Event{Type: api.EventDiscard, ByOperator: true, Evidence: evidence})
 		eventSequence = e.sealed.view.Catalog.EventCount + uint64(len(e.publish.Events))

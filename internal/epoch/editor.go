@@ -163,7 +163,9 @@ func (e *editor) addEvents(events ...engine.Event) {
 // encodeSeeds replaces the seeds of the Publish command, which are those of stepped, with the edited ones. It returns their new blobs.
 func (e *editor) encodeSeeds(ctx context.Context, stepped *engine.State) (*catalog.Batch, error) {
 	edited, unchangedCentroids := e.state, map[uint64][]byte{}
+	bases := map[uint64][]*ledgerpb.Base{}
 	for _, record := range e.publish.Seeds {
+		bases[record.Id] = record.Bases
 		if seed := edited.Pool.GetSeed(record.Id); seed != nil && !slices.Contains(e.sealed.state.ResetSeedIDs, seed.ID) && slices.Equal(seed.Centroid, stepped.Pool.GetSeed(record.Id).Centroid) {
 			unchangedCentroids[record.Id] = record.Centroid
 		}
@@ -175,6 +177,7 @@ func (e *editor) encodeSeeds(ctx context.Context, stepped *engine.State) (*catal
 		if err != nil {
 			return nil, err
 		}
+		record.Bases = bases[seed.ID]
 		e.publish.Seeds = append(e.publish.Seeds, record)
 	}
 	return batch, nil

@@ -32,7 +32,7 @@ func planReleasingEpoch(t *testing.T) *sealedEpoch {
 	parsed := sumTestSlice(t, 0, testUpdateCount).sealed.state.Task
 	state := engine.NewState(grouping.DefaultConfig(), engine.GetLayout(parsed), engine.Values(parsed.InitialParameters), 1)
 	state.StartAudit()
-	sealed := &sealedEpoch{number: 1, view: &ledger.View{Catalog: &ledgerpb.Catalog{}}, state: &catalog.State{State: state, Task: parsed}}
+	sealed := &sealedEpoch{number: 1, view: &ledger.View{Control: &ledgerpb.Control{}, Catalog: &ledgerpb.Catalog{}}, state: &catalog.State{State: state, Task: parsed}}
 	for index := range testUpdateCount {
 		sealed.updates = append(sealed.updates, grouping.Update{
 			Client: grouping.ComputeClientKey(strconv.Itoa(index)), Outcome: grouping.Outcome{Group: 1}, Balance: grouping.BalanceOne, DeltaNorm: float32(math.Sqrt(testUpdateCount)),

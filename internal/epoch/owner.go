@@ -152,7 +152,7 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 	defer r.stepping.Release(stepBytes)
 	steps, batch, unreplicated := map[uint64]seedStep{}, &catalog.Batch{}, &atomic.Pointer[catalog.Batch]{}
 	s := &stepper{
-		sealedEpoch: sealed, batch: batch, mode: request.Mode,
+		sealedEpoch: sealed, store: r.Catalog, batch: batch, mode: request.Mode,
 		isLearnerLost: func(group *engine.Group, readError error) bool {
 			return r.Catalog.IsLearnerLost(ctx, group, readError, request.Voters)
 		},

@@ -30,6 +30,8 @@ type sealedEpoch struct {
 	// updates and view.SealedUpdates have the same order.
 	updates []grouping.Update
 	plan    *engine.Epoch
+	// groupWithoutBase stores the base of its head, although it may write no model.
+	groupWithoutBase uint64
 	// erasedClients must be absent from the next catalog and from the samples.
 	erasedClients []grouping.ClientKey
 	// slices holds the update indexes of each ingress.
@@ -83,6 +85,7 @@ func (r *Runner) loadSealedEpoch(ctx context.Context, number, discardCount uint6
 		// The disk plan counts one former entry for each group that the task has or may add.
 		maxGroupCount := max(len(state.Groups), r.Capacity.LoadPlan(ctx, state).CountMaxGroups())
 		sealed.plan.MaxFormerEntryCount = min(sealed.plan.MaxFormerEntryCount, maxGroupCount)
+		sealed.groupWithoutBase = state.SelectGroupWithoutBase()
 		sealed.discards, r.sealed = discards, sealed
 	}
 	return sealed, err

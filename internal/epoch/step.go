@@ -17,6 +17,7 @@ import (
 // stepper computes the next records of an owner's seeds, and adds their new blobs to batch.
 type stepper struct {
 	*sealedEpoch
+	store *catalog.Store
 	batch *catalog.Batch
 	mode  epochpb.StepMode
 	// gatherSum returns a seed's sum again, since a step modifies it.
@@ -100,5 +101,13 @@ func (s *stepper) encodeSeed(ctx context.Context, seed *grouping.Seed, group *en
 	if slices.Equal(seed.Centroid, s.state.Pool.GetSeed(seed.ID).Centroid) && !slices.Contains(s.state.ResetSeedIDs, seed.ID) {
 		centroidDigest = s.view.FindSeed(seed.ID).GetCentroid()
 	}
-	return s.batch.AddSeed(ctx, seed, group, centroidDigest)
+	record, err := s.batch.AddSeed(ctx, seed, group, centroidDigest)
+	if err != nil {
+		return nil, err
+	}
+	mayWrite := s.mode != epochpb.StepMode_STEP_MODE_DEFER_ALL && (s.plan.MayWriteModel(seed.ID) || seed.ID == s.groupWithoutBase)
+	s.store.UpdateBases(ctx, catalog.BaseUpdate{
+		Batch: s.batch, Record: record, Group: group, Previous: s.state, TaskTimeMilliseconds: s.view.GetSealedTaskTime(), MayWrite: mayWrite,
+	})
+	return record, nil
 }

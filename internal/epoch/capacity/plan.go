@@ -8,6 +8,7 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/storage/blob"
+	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
 const (
@@ -43,8 +44,10 @@ func NewPlan(state *engine.State, definitionBytes int64, voterCount int, diskByt
 		return countStoredBytes(footprint.GroupBytes, footprint.CountGroupSignatureBytes(), dataShardCount)
 	}
 	groupBytes := countGroupBytes(dataShardCount)
-	// While one of three zones is down, the groups replace about half of their bytes. The checkpoints take days.
+	// While one of three zones is down, the groups replace about half of their bytes. The checkpoints and the bases take days.
 	outageBytes := (countGroupBytes(blob.CountOutageDataShards(voterCount, voterCount-voterCount/3)) - groupBytes) / 2
+	baseBytes, _ := catalog.BoundBaseBytes(state)
+	groupBytes += baseBytes / int64(dataShardCount)
 	return Plan{diskBytes, *newEpochDemand(&planned, 0), definitionBytes + footprint.TaskBytes/int64(dataShardCount), groupBytes, outageBytes}
 }
 

@@ -85,11 +85,14 @@ type epochDemand struct {
 	dataShardCount int
 	// freedBytes are the payloads of the first epoch, whose space the second may use.
 	freedBytes int64
+	// baseBytes bounds the base that a step stores with a new head.
+	baseBytes int64
 }
 
 func newEpochDemand(state *engine.State, groupCount int) *epochDemand {
 	demand := &epochDemand{footprint: state.GetFootprint(), groupCount: groupCount, maxStepCount: state.CountMaxSteps()}
 	demand.dataShardCount = blob.CountOutageDataShards(state.NodeCount, state.NodeCount/2+1)
+	_, demand.baseBytes = catalog.BoundBaseBytes(state)
 	// The epoch that ends a window can hold no update.
 	if state.Privacy != nil {
 		demand.maxStepCount = math.MaxInt
@@ -99,6 +102,8 @@ func newEpochDemand(state *engine.State, groupCount int) *epochDemand {
 
 func (d *epochDemand) boundEpochBytes(updateCount int) int64 {
 	byteCount := d.footprint.BoundEpochBytes(d.groupCount, min(updateCount, d.maxStepCount))
+	// Each group that may write a model can store a base, and so can one further group.
+	byteCount += d.baseBytes * int64(min(d.groupCount, 1+d.footprint.CountModelWriters(d.groupCount, min(updateCount, d.maxStepCount))))
 	return countStoredBytes(byteCount, d.footprint.BoundEpochSignatureBytes(d.groupCount), d.dataShardCount)
 }
 

@@ -58,14 +58,29 @@ func (s *State) GetFootprint() Footprint {
 
 // BoundEpochBytes returns the most bytes that StepSeed computes, for all seeds together, in an epoch of updateCount updates.
 func (f Footprint) BoundEpochBytes(groupCount, updateCount int) int64 {
+	releaseCount := f.countReleases(groupCount, updateCount)
+	// A group that is not released can compute the best point of a trial, and its buffer if it has an update. One also computes the trunk.
+	modelCount := releasedModelCount*releaseCount + min(groupCount-releaseCount, f.maxDecisionCount) + 1
+	bufferBytes := f.bufferBytes
+	if !f.isPrivate {
+		// A release empties the buffer. A step that keeps it computes no trailing model.
+		bufferBytes = max(0, bufferBytes-f.modelBytes)
+	}
+	return int64(modelCount)*f.modelBytes + int64(releaseCount)*f.learnerBytes + int64(min(updateCount, groupCount))*bufferBytes +
+		f.BoundEpochSignatureBytes(groupCount) + int64(groupCount)*f.slotBytes
+}
+
+func (f Footprint) countReleases(groupCount, updateCount int) int {
 	releaseCount := min(groupCount, f.maxIdleReleaseCount)
 	if !f.isPrivate {
 		releaseCount += min(updateCount, groupCount-releaseCount)
 	}
-	// A group that is not released can compute the best point of a trial, and its buffer if it has an update. One also computes the trunk.
-	modelCount := releasedModelCount*releaseCount + min(groupCount-releaseCount, f.maxDecisionCount) + 1
-	return int64(modelCount)*f.modelBytes + int64(releaseCount)*f.learnerBytes + int64(min(updateCount, groupCount))*f.bufferBytes +
-		f.BoundEpochSignatureBytes(groupCount) + int64(groupCount)*f.slotBytes
+	return releaseCount
+}
+
+// CountModelWriters returns the most groups for which Epoch.MayWriteModel is true in an epoch of updateCount updates.
+func (f Footprint) CountModelWriters(groupCount, updateCount int) int {
+	return min(groupCount, f.countReleases(groupCount, updateCount)+f.maxDecisionCount)
 }
 
 // CountGroupSignatureBytes is the part of GroupBytes that every node reads: a centroid, and each entry's region of twice that length.

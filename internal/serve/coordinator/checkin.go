@@ -188,14 +188,18 @@ func (c *Coordinator) GetGroupModel(ctx context.Context, id uint64, encoding api
 // GetNamedModel is catalog.Store.GetNamedModel. Another node may have issued the name, so
 // a node that does not find it looks again in a linearizable state.
 func (c *Coordinator) GetNamedModel(ctx context.Context, name, baseName string) (api.Model, error) {
-	if state := c.Catalog.GetLoaded(); state != nil {
-		if model, err := c.Catalog.GetNamedModel(ctx, state, name, baseName); err == nil && model.Body != nil {
+	loaded, model, err := c.Catalog.GetLoaded(), api.Model{}, error(nil)
+	if loaded != nil {
+		if model, err = c.Catalog.GetNamedModel(ctx, loaded, name, baseName); err == nil && model.Body != nil {
 			return model, nil
 		}
 	}
-	state, err := c.readState(ctx)
-	if err != nil {
-		return api.Model{}, err
+	state, readErr := c.readState(ctx)
+	if readErr != nil {
+		return api.Model{}, readErr
+	}
+	if state == loaded && err == nil {
+		return model, nil
 	}
 	return c.Catalog.GetNamedModel(ctx, state, name, baseName)
 }

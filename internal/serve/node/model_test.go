@@ -2,18 +2,14 @@ package node
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
-	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
-	"github.com/acfl/acfl/internal/storage/placement"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -49,59 +45,3 @@ func TestLargeTaskSurvivesBackupAndRestart(t *testing.T) {
 	})
 }
 
-func TestServedModelRemainsABaseWhileOneEncoderKeepsIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const parameterCount, hourCount = client.MinPackedParameterCount, 8
-		c, random := startCluster(t), rand.New(rand.NewPCG(1, 1))
-		node := c.getCoordinator(1)
-		schema, _, err := node.CreateTask(c.ctx, require.Value(client.EncodeTask(client.TaskSpec{
-			Parameters: client.Parameters{"w": make([]float32, parameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize},
-		})))
-		require.NoError(t, err)
-		checkIn := func(clientID string) api.CheckInReply {
-			return require.Value(node.CheckIn(c.ctx, api.CheckInRequest{ClientID: clientID, TaskID: schema.TaskID, Encoding: api.EncodingPacked, Body: encodeBody(0, -1)}))
-		}
-		getBaseName := func(model api.Model) string {
-			return require.Value(task.ParsePackedModel(model.Body)).Metadata[api.MetadataBase]
-		}
-		if name := getBaseName(checkIn("phone").Model); name != "" {
-			t.Errorf("the initial model has the base %q, expected none, since its whole body is small", name)
-		}
-		var baseNames []string
-		for hour, deviation := 0, 1.0; hour < hourCount; hour, deviation = hour+1, 1e-3 {
-			require.Value(node.Flush(c.ctx, api.FlushRequest{AdvanceSeconds: 3600}))
-			for index := range 8 {
-				clientID := fmt.Sprint(hour, "-", index)
-				c.sendUpload(1, api.UploadRequest{
-					ClientID: clientID, Sequence: 1, Ticket: checkIn(clientID).Ticket, ExampleCount: 1, Body: encodePackedBody(tensor.DrawNormal(random, parameterCount, deviation)),
-				})
-			}
-			c.flushEpoch(1)
-			served := checkIn("phone").Model
-			if baseNames = append(baseNames, getBaseName(served)); served.Location != api.FormatModelURL(baseNames[hour], baseNames[hour]) || len(served.Body) > 1000 {
-				t.Fatalf("the check-in has %d bytes of %q, expected the model's empty difference from itself", len(served.Body), served.Location)
-			}
-		}
-		oldest, latest := baseNames[2], baseNames[hourCount-1]
-		encoders := placement.RankNodes(checkIn("phone").Group, node.Ledger.GetView().Control.Voters)
-		restartNode := func(id uint64) {
-			c.stopNode(id)
-			c.startNode(id)
-			time.Sleep(startupDuration)
-		}
-		restartNode(encoders[0])
-		restartNode(encoders[2])
-		expected := require.Value(c.getCoordinator(encoders[2]).GetNamedModel(c.ctx, latest, oldest))
-		if oldest == latest || getBaseName(expected) != oldest {
-			t.Fatalf("the bases are %q, expected a difference between the third and the last", baseNames)
-		}
-		for _, id := range encoders {
-			actual := require.Value(c.getCoordinator(id).GetNamedModel(c.ctx, latest, oldest))
-			require.True(t, actual.ETag == expected.ETag && bytes.Equal(actual.Body, expected.Body), "node %d has another difference", id)
-		}
-		restartNode(encoders[1])
-		if model := require.Value(c.getCoordinator(1).GetNamedModel(c.ctx, latest, baseNames[1])); model.Body != nil || model.Location != api.FormatModelURL(latest, "") {
-			t.Errorf("the reply has %d bytes and the location %q, expected a redirect to the whole model", len(model.Body), model.Location)
-		}
-	})
-}

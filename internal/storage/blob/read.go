@@ -50,7 +50,7 @@ func (s *Store) Get(ctx context.Context, manifest Manifest, voters []uint64) ([]
 		return data, nil
 	}
 	outcome := s.loads.DoChan(key.manifest, func() (any, error) {
-		data, err := s.readBlob(manifest.AppendDigests(nil), voters)
+		data, err := s.ReadUncached(manifest, voters)
 		if err == nil {
 			s.cache.Add(key, data)
 		}
@@ -69,8 +69,9 @@ func (s *Store) AddToCache(manifest Manifest, data []byte) {
 	s.cache.Add(cacheKey{s, string(manifest)}, data)
 }
 
-// readBlob reads the last chunk first, which determines the size.
-func (s *Store) readBlob(digests []Digest, voters []uint64) ([]byte, error) {
+// ReadUncached is Get for a caller that has its own cache. It reads the last chunk first, which determines the size.
+func (s *Store) ReadUncached(manifest Manifest, voters []uint64) ([]byte, error) {
+	digests := manifest.AppendDigests(nil)
 	if len(digests) == 0 {
 		return nil, errors.New("the manifest names no chunk")
 	}

@@ -15,8 +15,12 @@ import (
 	"github.com/acfl/acfl/internal/learn/task"
 )
 
-// maxDifferenceParametersPerSecond bounds the work that clients can cause by naming bases, to about half a core.
-const maxDifferenceParametersPerSecond = 32 << 20
+const (
+	// maxDifferenceParametersPerSecond bounds the work that clients can cause by naming bases, to about half a core.
+	maxDifferenceParametersPerSecond = 32 << 20
+	// differenceBurstSeconds covers an epoch, since all its new heads are published at once.
+	differenceBurstSeconds = 10
+)
 
 // bodyKey identifies an immutable reply body: a model, and the base that it is relative to, if any.
 type bodyKey struct{ name, baseName string }
@@ -48,12 +52,10 @@ type bodyCache struct {
 	memory      *BodyMemory
 	scopeNumber uint64
 	// isPrivate keeps requests from affecting the order of eviction, which the latency of a download would reveal.
-	isPrivate        atomic.Bool
-	fetches          singleflight.Group
-	encodings        singleflight.Group
-	differenceBudget *rate.Limiter
-	// differenceSlot keeps those differences on one core. Evaluators ask for the points of all new trials at once.
-	differenceSlot chan struct{}
+	isPrivate atomic.Bool
+	// Each of these kinds of load can wait for a later one.
+	fetches, encodings, reads singleflight.Group
+	differenceBudget          *rate.Limiter
 	// prefetchedView has the heads that packServedModels has cached.
 	prefetchedView atomic.Pointer[ledger.View]
 	// peers is nil in a store that encodes every body itself.
@@ -64,22 +66,18 @@ type bodyCache struct {
 func newBodyCache(memory *BodyMemory) *bodyCache {
 	return &bodyCache{
 		memory: memory, scopeNumber: memory.scopeCount.Add(1),
-		differenceSlot:   make(chan struct{}, 1),
-		differenceBudget: rate.NewLimiter(maxDifferenceParametersPerSecond, maxDifferenceParametersPerSecond),
+		differenceBudget: rate.NewLimiter(maxDifferenceParametersPerSecond, differenceBurstSeconds*maxDifferenceParametersPerSecond),
 	}
 }
 
-func (c *bodyCache) addBase(name string, body []byte) {
-	c.memory.bases.Add(scopedKey{c.scopeNumber, bodyKey{name: name}}, body)
+func (c *bodyCache) addBody(key bodyKey, body []byte) {
+	c.memory.replies.Add(scopedKey{c.scopeNumber, key}, body)
 }
 
 func (c *bodyCache) findBody(key bodyKey) (body []byte, isCached bool) {
 	scoped := scopedKey{c.scopeNumber, key}
 	if c.isPrivate.Load() {
 		return c.memory.replies.Peek(scoped)
-	}
-	if body, isCached = c.memory.bases.Get(scoped); isCached {
-		return body, true
 	}
 	return c.memory.replies.Get(scoped)
 }
@@ -94,7 +92,7 @@ func (c *bodyCache) loadBody(ctx context.Context, flights *singleflight.Group, k
 		// Other callers share the result, and the blob store and the encoders have their own timeouts.
 		body, err := load(context.WithoutCancel(ctx))
 		if err == nil && body != nil {
-			c.memory.replies.Add(scopedKey{c.scopeNumber, key}, body)
+			c.addBody(key, body)
 		}
 		return body, err
 	})

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"runtime"
 	"sync/atomic"
 
 	"github.com/acfl/acfl/internal/base/bytecache"
@@ -8,13 +9,12 @@ import (
 
 // BodyMemory holds the encoded models of one node. The stores of all tasks share its capacity, and each reads only its own entries.
 type BodyMemory struct {
-	// replies has the bodies that clients download.
+	// replies has the bodies that clients download, and the bases of the differences that this node encodes.
 	replies *bytecache.Cache[scopedKey]
-	// bases has the whole packed bodies of the former heads that this node encodes, which clients hold as their base.
-	// A base cannot be computed again once its entry is gone, so no reply evicts it.
-	bases      *bytecache.Cache[scopedKey]
-	limitBytes int64
-	scopeCount atomic.Uint64
+	// An encoding holds a model's values, so each takes a slot. A returning client's difference has a fallback, and delays no other body.
+	encodingSlots, differenceSlots chan struct{}
+	limitBytes                     int64
+	scopeCount                     atomic.Uint64
 }
 
 type scopedKey struct {
@@ -22,7 +22,11 @@ type scopedKey struct {
 	bodyKey
 }
 
-// NewBodyMemory returns caches that hold at most limitBytes together.
+// NewBodyMemory returns a cache that holds at most limitBytes.
 func NewBodyMemory(limitBytes int64) *BodyMemory {
-	return &BodyMemory{replies: bytecache.New[scopedKey](limitBytes / 2), bases: bytecache.New[scopedKey](limitBytes / 2), limitBytes: limitBytes}
+	coreCount := runtime.GOMAXPROCS(0)
+	return &BodyMemory{
+		replies: bytecache.New[scopedKey](limitBytes), limitBytes: limitBytes,
+		encodingSlots: make(chan struct{}, max(2, coreCount/3)), differenceSlots: make(chan struct{}, max(1, coreCount/4)),
+	}
 }

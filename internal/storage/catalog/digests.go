@@ -47,6 +47,9 @@ func (d *catalogDigests) addSeed(seed *ledgerpb.Seed) {
 	for _, former := range seed.FormerEntries {
 		d.addEntry(former.Model, former.Entry)
 	}
+	for _, base := range seed.Bases {
+		d.internal = appendDigests(d.internal, base.Body)
+	}
 	downloadableNames := listDownloadableNames(seed)
 	for _, vector := range seed.Vectors {
 		if slices.Contains(downloadableNames, vector.Name) {

@@ -11,19 +11,22 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/bufferpool"
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/placement"
 )
 
-// A group's encoders are the first reachable voters in its rendezvous order. The first one packs the group's models and
-// differences, and the other nodes fetch those bodies. All encoders keep the group's bases, so that they outlast one node.
-// A body is a function of its key, so nodes that disagree about the encoders only repeat work.
-const encoderCount = 2
+// A group's encoder is the first voter in its rendezvous order that answers. It packs the group's models and differences,
+// and the other nodes fetch those bodies. A body is a function of its key, so nodes that disagree about the encoder only repeat work.
 
 const (
 	// An encoder that exceeds the sum of these counts as failed, for that request.
 	encoderTimeout             = time.Second
 	encoderTimeoutPerParameter = 200 * time.Nanosecond
+	// After maxTimeoutCount such failures, a node encodes the body itself.
+	maxTimeoutCount = 2
+	// A client waits for a difference, and an encoder for the caller's version, for these fractions of that timeout.
+	differenceWaitDivisor, versionWaitDivisor = 2, 8
 )
 
 // methodEncodeBody takes the caller's catalog version in 8 little-endian bytes, the model's name, a space and the base's name.
@@ -36,54 +39,78 @@ func (s *Store) ShareEncodings(peers *transport.Transport, nodeID uint64) {
 	peers.Handle(methodEncodeBody, s.handleEncodeBody)
 }
 
-// listEncoders returns the encoders of the model name, in the order in which to ask them.
-func (s *Store) listEncoders(state *State, name string) []uint64 {
+// listPeerEncoders returns the healthy voters that precede this node in the order of the encoders of the model name.
+func (s *Store) listPeerEncoders(state *State, name string) []uint64 {
 	if s.bodies.peers == nil {
-		return []uint64{s.bodies.nodeID}
+		return nil
 	}
 	voters := placement.RankNodes(state.releasedModels[getNameStem(name)].group, state.View.Control.Voters)
-	voters = slices.DeleteFunc(voters, func(node uint64) bool {
+	if index := slices.Index(voters, s.bodies.nodeID); index >= 0 {
+		voters = voters[:index]
+	}
+	return slices.DeleteFunc(voters, func(node uint64) bool {
 		return !s.bodies.peers.IsReachable(node) || s.bodies.peers.GetLatencyReport(node).IsDegraded
 	})
-	return voters[:min(len(voters), encoderCount)]
+}
+
+func (s *Store) computeEncoderTimeout(state *State) time.Duration {
+	timeout := encoderTimeout
+	if s.bodies.peers != nil {
+		timeout = s.bodies.peers.ScaleTimeout(timeout)
+	}
+	return timeout + time.Duration(state.Task.ParameterCount)*encoderTimeoutPerParameter
 }
 
 // getBody returns the body of source, relative to the model baseName unless that is empty.
-// It returns nil if no encoder can provide that difference.
+// It returns nil if the encoder cannot provide that difference.
 func (s *Store) getBody(ctx context.Context, state *State, source modelSource, baseName string) ([]byte, error) {
 	key := bodyKey{source.name, baseName}
 	if !key.isPacked() {
 		return s.encodeBody(ctx, state, source, baseName)
 	}
 	return s.bodies.loadBody(ctx, &s.bodies.fetches, key, func(ctx context.Context) ([]byte, error) {
-		for _, encoder := range s.listEncoders(state, source.name) {
-			// A failure matters only for a body that the client needs, and this node then encodes that itself.
-			if body, _ := s.requestBody(ctx, state, encoder, source, baseName); len(body) > 0 {
+		if baseName == "" {
+			if body := s.readStoredBody(ctx, state, source.name); body != nil {
 				return body, nil
 			}
 		}
-		if key.isOptional() {
-			return nil, nil
+		callContext, cancel := context.WithTimeout(ctx, maxTimeoutCount*s.computeEncoderTimeout(state))
+		defer cancel()
+		for _, encoder := range s.listPeerEncoders(state, source.name) {
+			if body, err := s.requestBody(callContext, state, encoder, key); err == nil {
+				return body, nil
+			}
 		}
 		return s.encodeBody(ctx, state, source, baseName)
 	})
 }
 
-func (s *Store) requestBody(ctx context.Context, state *State, encoder uint64, source modelSource, baseName string) ([]byte, error) {
-	if encoder == s.bodies.nodeID {
-		return s.encodeBody(ctx, state, source, baseName)
-	}
-	timeout := s.bodies.peers.ScaleTimeout(encoderTimeout) + time.Duration(state.Task.ParameterCount)*encoderTimeoutPerParameter
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (s *Store) requestBody(ctx context.Context, state *State, encoder uint64, key bodyKey) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.computeEncoderTimeout(state))
 	defer cancel()
-	request := fmt.Append(binary.LittleEndian.AppendUint64(nil, state.GetVersion()), source.name+" "+baseName)
+	request := fmt.Append(binary.LittleEndian.AppendUint64(nil, state.GetVersion()), key.name+" "+key.baseName)
 	reply, err := s.bodies.peers.Call(ctx, encoder, methodEncodeBody, request)
-	if err != nil {
+	if err != nil || len(reply) == 0 {
 		return nil, err
 	}
 	defer bufferpool.Put(reply)
 	// The caches count a slice's capacity, and that of a pooled buffer is rounded up.
 	return bytes.Clone(reply), nil
+}
+
+// loadForPeer returns a state of at least version. A node that is starting or catching up fails quickly, and the caller asks the next one.
+func (s *Store) loadForPeer(ctx context.Context, version uint64) (*State, error) {
+	loaded := s.GetLoaded()
+	if loaded == nil || loaded.GetVersion()+ledger.RetainedVersionCount < version {
+		return nil, fmt.Errorf("the node has not caught up with version %d", version)
+	}
+	waitContext, cancel := context.WithTimeout(ctx, s.computeEncoderTimeout(loaded)/versionWaitDivisor)
+	defer cancel()
+	view, err := s.ledger.WaitForVersion(waitContext, version)
+	if err != nil {
+		return nil, err
+	}
+	return s.Load(ctx, view)
 }
 
 func (s *Store) handleEncodeBody(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
@@ -92,11 +119,7 @@ func (s *Store) handleEncodeBody(ctx context.Context, _ uint64, request []byte) 
 	if err != nil {
 		return nil, err
 	}
-	view, err := s.ledger.WaitForVersion(ctx, version)
-	if err != nil {
-		return nil, err
-	}
-	state, err := s.Load(ctx, view)
+	state, err := s.loadForPeer(ctx, version)
 	if err != nil {
 		return nil, err
 	}
@@ -112,43 +135,55 @@ func (s *Store) handleEncodeBody(ctx context.Context, _ uint64, request []byte) 
 func (s *Store) encodeBody(ctx context.Context, state *State, source modelSource, baseName string) ([]byte, error) {
 	key := bodyKey{source.name, baseName}
 	return s.bodies.loadBody(ctx, &s.bodies.encodings, key, func(ctx context.Context) (_ []byte, err error) {
-		var baseBody []byte
-		if key.isOptional() {
-			if baseBody, err = s.admitDifference(ctx, state, baseName); baseBody == nil {
+		slots, baseBody := s.bodies.memory.encodingSlots, []byte(nil)
+		switch {
+		case baseName == source.name:
+			// The catalog may not keep a head that is soon replaced, and this cache then has the only copy of that base.
+			go s.readStoredBody(ctx, state, baseName)
+		case key.isOptional():
+			if !s.hasBase(state, baseName) {
+				return nil, nil
+			}
+			// The few differences from a group's head, such as a trial's points, take less work than their whole bodies and downloads.
+			if state.formatHeadName(state.View.FindSeed(state.releasedModels[getNameStem(source.name)].group)) != baseName {
+				if slots = s.bodies.memory.differenceSlots; !s.bodies.differenceBudget.AllowN(time.Now(), state.Task.ParameterCount) {
+					return nil, nil
+				}
+			}
+			if baseBody, err = s.loadBase(ctx, state, baseName); baseBody == nil {
 				return nil, err
 			}
 		}
-		return s.encodeModel(ctx, state, source, baseName, baseBody)
+		slots <- struct{}{}
+		defer func() { <-slots }()
+		return encodeModel(ctx, state, source, baseName, baseBody)
 	})
 }
 
-// admitDifference returns the whole packed body of the model baseName, or nil if that is unavailable or the budget of differences is spent.
-func (s *Store) admitDifference(ctx context.Context, state *State, baseName string) ([]byte, error) {
-	base := findReleasedModel(state, baseName)
-	body, isCached := s.bodies.findBody(bodyKey{name: baseName})
-	isAvailable := bodyKey{name: baseName}.isPacked() && (isCached || base.vector != nil)
-	if !isAvailable || !s.bodies.differenceBudget.AllowN(time.Now(), state.Task.ParameterCount) {
-		return nil, nil
-	}
-	if isCached {
-		return body, nil
-	}
-	return s.getBody(ctx, state, base, "")
+func (s *Store) hasBase(state *State, name string) bool {
+	_, isCached := s.bodies.findBody(bodyKey{name: name})
+	return bodyKey{name: name}.isPacked() && (isCached || state.findStoredBase(name) != nil || findReleasedModel(state, name).vector != nil)
 }
 
-func (s *Store) encodeModel(ctx context.Context, state *State, source modelSource, baseName string, baseBody []byte) ([]byte, error) {
+// loadBase returns the whole packed body of the model name, or nil.
+func (s *Store) loadBase(ctx context.Context, state *State, name string) ([]byte, error) {
+	if base := findReleasedModel(state, name); base.vector != nil {
+		return s.getBody(ctx, state, base, "")
+	}
+	if body, isCached := s.bodies.findBody(bodyKey{name: name}); isCached {
+		return body, nil
+	}
+	return s.readStoredBody(ctx, state, name), nil
+}
+
+func encodeModel(ctx context.Context, state *State, source modelSource, baseName string, baseBody []byte) ([]byte, error) {
 	parameters, err := source.vector.ReadValues(ctx)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if source.name == baseName {
+	case source.name == baseName:
 		return state.Task.EncodeUnchangedModel(parameters, baseName)
-	}
-	if baseBody != nil {
-		s.bodies.differenceSlot <- struct{}{}
-		defer func() { <-s.bodies.differenceSlot }()
-	}
-	if source.encoding == api.EncodingPacked {
+	case source.encoding == api.EncodingPacked:
 		return state.Task.EncodePackedModel(parameters, baseName, baseBody)
 	}
 	return state.Task.EncodeModel(parameters, source.encoding)

@@ -37,19 +37,27 @@ func (s *Store) GetDeployedModel(ctx context.Context, state *State, deployment e
 // A client must then replace its base by served. So it downloads the difference from the last model that it received,
 // or nothing if that is served, while all check-ins still share one body. See journal/client-bytes.md.
 func (s *Store) getServedBody(ctx context.Context, state *State, served modelSource) (api.Model, error) {
-	whole, err := s.getWholeModel(ctx, state, served)
-	if err != nil || !whole.IsPacked || state.Privacy != nil || len(whole.Body)/2 < minSavedBytes {
-		return whole, err
-	}
-	if slices.Contains(s.listEncoders(state, served.name), s.bodies.nodeID) {
-		s.bodies.addBase(served.name, whole.Body)
+	// The size of a stored base is known, so a check-in needs no whole body.
+	wholeBytes := int(state.findStoredBase(served.name).GetBodyBytes())
+	if wholeBytes == 0 {
+		whole, err := s.getWholeModel(ctx, state, served)
+		if wholeBytes = len(whole.Body); err != nil || !whole.IsPacked || state.Privacy != nil || !canSaveBytes(wholeBytes, 0) {
+			return whole, err
+		}
 	}
 	unchanged, err := s.getBody(ctx, state, served, served.name)
-	// The second request saves about half of the packed tensors, and repeats the others.
-	if repeatedBytes := len(unchanged); err != nil || (len(whole.Body)-repeatedBytes)/2-repeatedBytes < minSavedBytes {
-		return whole, err
+	if err != nil {
+		return api.Model{}, err
+	}
+	if !canSaveBytes(wholeBytes, len(unchanged)) {
+		return s.getWholeModel(ctx, state, served)
 	}
 	return bodyKey{served.name, served.name}.describeBody(unchanged), nil
+}
+
+// canSaveBytes reports whether a client should request a difference. That saves about half of the packed tensors, and repeats the others.
+func canSaveBytes(wholeBytes, repeatedBytes int) bool {
+	return (wholeBytes-repeatedBytes)/2-repeatedBytes >= minSavedBytes
 }
 
 // GetNamedModel returns the body of an immutable model URL. If no node can provide the difference from
@@ -71,8 +79,15 @@ func (s *Store) GetNamedModel(ctx context.Context, state *State, name, baseName 
 	if source.encoding != api.EncodingPacked || isWithheld {
 		return api.Model{Location: whole.formatLocation()}, nil
 	}
-	body, err := s.getBody(ctx, state, source, baseName)
-	if err == nil && body == nil {
+	waitContext := ctx
+	if key.isOptional() && state.findStoredBase(name) != nil {
+		// The whole model needs no encoder, so a long queue of differences delays no client. The encoding continues for the next one.
+		var cancel context.CancelFunc
+		waitContext, cancel = context.WithTimeout(ctx, s.computeEncoderTimeout(state)/differenceWaitDivisor)
+		defer cancel()
+	}
+	body, err := s.getBody(waitContext, state, source, baseName)
+	if body == nil && ctx.Err() == nil && (err == nil || key.isOptional()) {
 		return api.Model{Location: whole.formatLocation()}, nil
 	}
 	return key.describeBody(body), err

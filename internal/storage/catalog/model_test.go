@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
@@ -34,13 +35,14 @@ func TestServedModelIsItsOwnBaseOnlyIfThatSavesBytes(t *testing.T) {
 	}
 }
 
-func TestTasksShareTheCapacityForBasesButNoBody(t *testing.T) {
-	bases := NewBodyMemory(20)
-	first, second, key := newBodyCache(bases), newBodyCache(bases), bodyKey{name: "model"}
-	first.addBase(key.name, make([]byte, 6))
+func TestTasksShareTheCapacityForBodiesButNoBody(t *testing.T) {
+	memory := NewBodyMemory(10)
+	first, second, key := newBodyCache(memory), newBodyCache(memory), bodyKey{name: "model"}
+	load := func(context.Context) ([]byte, error) { return make([]byte, 6), nil }
+	require.Value(first.loadBody(t.Context(), &first.reads, key, load))
 	_, isVisibleToOwner := first.findBody(key)
 	_, isVisibleToOther := second.findBody(key)
-	second.addBase("other", make([]byte, 6))
+	require.Value(second.loadBody(t.Context(), &second.reads, bodyKey{name: "other"}, load))
 	if _, isKept := first.findBody(key); !isVisibleToOwner || isVisibleToOther || isKept {
 		t.Errorf("isVisibleToOwner, isVisibleToOther, isKept = %t, %t, %t, expected true, false, false", isVisibleToOwner, isVisibleToOther, isKept)
 	}

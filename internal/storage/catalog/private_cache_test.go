@@ -53,7 +53,7 @@ func TestPrivateModelCacheDoesNotRevealRequestedDifference(t *testing.T) {
 
 func TestPrivateRequestDoesNotDelayEviction(t *testing.T) {
 	state, requested, other := createPrivateState(api.EncodingF32)
-	memory := NewBodyMemory(40)
+	memory := NewBodyMemory(20)
 	cache := newBodyCache(memory)
 	cache.dropOutdated(state)
 	for _, name := range []string{requested, other, requested, "third"} {

@@ -55,11 +55,15 @@ type State struct {
 	Task     *task.Task
 	Settings Settings
 	Router   *engine.Router
-	// Only LoadRecovered sets these. ResetSeedIDs have a random centroid in place of a lost one, which their next record must store.
+	// Only LoadRecovered sets these three. ResetSeedIDs have a random centroid in place of a lost one, which their next record must store.
 	ResetSeedIDs []uint64
 	Recoveries   map[uint64]engine.Recovery
+	HasLostBase  bool
 
 	releasedModels map[string]releasedModel
+	// groupBases has each group's bases. storedBases has those with a body, by ETag.
+	groupBases  map[uint64][]*ledgerpb.Base
+	storedBases map[string]*ledgerpb.Base
 }
 
 // GetVersion returns the catalog version.
@@ -124,6 +128,7 @@ func (s *Store) decodeRecords(ctx context.Context, view *ledger.View, previous *
 		return nil, err
 	}
 	state := &State{View: view, Settings: settings}
+	state.decodeBases(isLost)
 	if previous != nil {
 		state.Task = previous.Task
 	} else if state.Task, err = s.ReadTask(ctx, view.Control.Task); err != nil {

@@ -3276,6 +3276,8 @@ type Seed struct {
 	Head          *Entry         `protobuf:"bytes,90,opt,name=head,proto3" json:"head,omitempty"`
 	FormerEntries []*FormerEntry `protobuf:"bytes,91,rep,name=former_entries,json=formerEntries,proto3" json:"former_entries,omitempty"`
 	Withdrawals   []*Withdrawal  `protobuf:"bytes,92,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	// In the order in which they were last the group's head.
+	Bases         []*Base `protobuf:"bytes,93,rep,name=bases,proto3" json:"bases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3457,6 +3459,92 @@ func (x *Seed) GetWithdrawals() []*Withdrawal {
 	return nil
 }
 
+func (x *Seed) GetBases() []*Base {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+// Base is the whole packed body of a current or former head, from which a node encodes a returning client's difference.
+type Base struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Etag  string                 `protobuf:"bytes,1,opt,name=etag,proto3" json:"etag,omitempty"`
+	// A blob digest. It is empty if the body is not worth storing.
+	Body      []byte `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	BodyBytes uint64 `protobuf:"varint,3,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
+	// The task time in which the model was the head. The last base has no end.
+	StartMilliseconds uint64 `protobuf:"varint,4,opt,name=start_milliseconds,json=startMilliseconds,proto3" json:"start_milliseconds,omitempty"`
+	EndMilliseconds   uint64 `protobuf:"varint,5,opt,name=end_milliseconds,json=endMilliseconds,proto3" json:"end_milliseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Base) Reset() {
+	*x = Base{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Base) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Base) ProtoMessage() {}
+
+func (x *Base) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Base.ProtoReflect.Descriptor instead.
+func (*Base) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Base) GetEtag() string {
+	if x != nil {
+		return x.Etag
+	}
+	return ""
+}
+
+func (x *Base) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Base) GetBodyBytes() uint64 {
+	if x != nil {
+		return x.BodyBytes
+	}
+	return 0
+}
+
+func (x *Base) GetStartMilliseconds() uint64 {
+	if x != nil {
+		return x.StartMilliseconds
+	}
+	return 0
+}
+
+func (x *Base) GetEndMilliseconds() uint64 {
+	if x != nil {
+		return x.EndMilliseconds
+	}
+	return 0
+}
+
 // Entry is a registry.Entry without its model. That of the initial model is absent.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3473,7 +3561,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3573,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3586,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Entry) GetId() *EntryID {
@@ -3554,7 +3642,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3566,7 +3654,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3579,7 +3667,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EntryID) GetGroup() uint64 {
@@ -3613,7 +3701,7 @@ type FormerEntry struct {
 
 func (x *FormerEntry) Reset() {
 	*x = FormerEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3713,7 @@ func (x *FormerEntry) String() string {
 func (*FormerEntry) ProtoMessage() {}
 
 func (x *FormerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3726,7 @@ func (x *FormerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerEntry.ProtoReflect.Descriptor instead.
 func (*FormerEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FormerEntry) GetModel() []byte {
@@ -3665,7 +3753,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +3765,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +3778,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Withdrawal) GetAfter() *EntryID {
@@ -3721,7 +3809,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3821,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3834,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NamedVector) GetName() string {
@@ -3796,7 +3884,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3896,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3909,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -3897,7 +3985,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +3997,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +4010,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -4026,7 +4114,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4038,7 +4126,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4051,7 +4139,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -4428,7 +4516,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
 	"\vevent_count\x18\x06 \x01(\x04R\n" +
 	"eventCount\x124\n" +
-	"\x16task_time_milliseconds\x18\a \x01(\x04R\x14taskTimeMilliseconds\"\xea\x06\n" +
+	"\x16task_time_milliseconds\x18\a \x01(\x04R\x14taskTimeMilliseconds\"\x93\a\n" +
 	"\x04Seed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x14\n" +
@@ -4451,7 +4539,15 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14removed_update_count\x18  \x01(\x04R\x12removedUpdateCount\x12&\n" +
 	"\x04head\x18Z \x01(\v2\x12.acfl.ledger.EntryR\x04head\x12?\n" +
 	"\x0eformer_entries\x18[ \x03(\v2\x18.acfl.ledger.FormerEntryR\rformerEntries\x129\n" +
-	"\vwithdrawals\x18\\ \x03(\v2\x17.acfl.ledger.WithdrawalR\vwithdrawals\"\xb2\x01\n" +
+	"\vwithdrawals\x18\\ \x03(\v2\x17.acfl.ledger.WithdrawalR\vwithdrawals\x12'\n" +
+	"\x05bases\x18] \x03(\v2\x11.acfl.ledger.BaseR\x05bases\"\xa7\x01\n" +
+	"\x04Base\x12\x12\n" +
+	"\x04etag\x18\x01 \x01(\tR\x04etag\x12\x12\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1d\n" +
+	"\n" +
+	"body_bytes\x18\x03 \x01(\x04R\tbodyBytes\x12-\n" +
+	"\x12start_milliseconds\x18\x04 \x01(\x04R\x11startMilliseconds\x12)\n" +
+	"\x10end_milliseconds\x18\x05 \x01(\x04R\x0fendMilliseconds\"\xb2\x01\n" +
 	"\x05Entry\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.acfl.ledger.EntryIDR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\fR\x06region\x12!\n" +
@@ -4532,7 +4628,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -4571,14 +4667,15 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Counters)(nil),         // 34: acfl.ledger.Counters
 	(*Catalog)(nil),          // 35: acfl.ledger.Catalog
 	(*Seed)(nil),             // 36: acfl.ledger.Seed
-	(*Entry)(nil),            // 37: acfl.ledger.Entry
-	(*EntryID)(nil),          // 38: acfl.ledger.EntryID
-	(*FormerEntry)(nil),      // 39: acfl.ledger.FormerEntry
-	(*Withdrawal)(nil),       // 40: acfl.ledger.Withdrawal
-	(*NamedVector)(nil),      // 41: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 42: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 43: acfl.ledger.Event
-	(*GroupSample)(nil),      // 44: acfl.ledger.GroupSample
+	(*Base)(nil),             // 37: acfl.ledger.Base
+	(*Entry)(nil),            // 38: acfl.ledger.Entry
+	(*EntryID)(nil),          // 39: acfl.ledger.EntryID
+	(*FormerEntry)(nil),      // 40: acfl.ledger.FormerEntry
+	(*Withdrawal)(nil),       // 41: acfl.ledger.Withdrawal
+	(*NamedVector)(nil),      // 42: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 43: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 44: acfl.ledger.Event
+	(*GroupSample)(nil),      // 45: acfl.ledger.GroupSample
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	9,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
@@ -4606,7 +4703,7 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	10, // 22: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
 	35, // 23: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
 	34, // 24: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	43, // 25: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	44, // 25: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
 	12, // 26: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
 	11, // 27: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
 	14, // 28: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
@@ -4617,13 +4714,13 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	23, // 33: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
 	36, // 34: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
 	21, // 35: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	43, // 36: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	44, // 36: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
 	23, // 37: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	44, // 38: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	45, // 38: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
 	0,  // 39: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
 	30, // 40: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	43, // 41: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	44, // 42: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	44, // 41: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	45, // 42: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
 	34, // 43: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
 	31, // 44: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
 	10, // 45: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
@@ -4635,23 +4732,24 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	27, // 51: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
 	28, // 52: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
 	36, // 53: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	42, // 54: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	41, // 55: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	37, // 56: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
-	39, // 57: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
-	40, // 58: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
-	38, // 59: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
-	37, // 60: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
-	38, // 61: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
-	38, // 62: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
-	36, // 63: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	36, // 64: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	37, // 65: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	43, // 54: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	42, // 55: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	38, // 56: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
+	40, // 57: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
+	41, // 58: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
+	37, // 59: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
+	39, // 60: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
+	38, // 61: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
+	39, // 62: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
+	39, // 63: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
+	36, // 64: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	36, // 65: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	38, // 66: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -4679,15 +4777,15 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_DeleteRetention)(nil),
 	}
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
