@@ -101,10 +101,7 @@ func (in *inbox) stepEnvelope(envelope inboundEnvelope) {
 				in.outbox.noteProposal(message.GetFrom())
 			}
 		case raftpb.MsgReadIndex:
-			// A follower would forward it under the sender's ID, past that sender's fence.
-			if in.isLeader() && !in.leadership.mustPostponeReads() {
-				in.stepMessage(message)
-			}
+			in.reads.forwarded[message.GetFrom()] = message
 		case raftpb.MsgReadIndexResp:
 			in.reads.answerTerm = message.GetTerm()
 			in.stepMessage(message)

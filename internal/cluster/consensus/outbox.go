@@ -20,10 +20,10 @@ const (
 	maxFlushInterval     = 7 * time.Millisecond
 	flushBurst           = 16
 
-	// Under load there are roundsPerFlushInterval rounds in each flush interval of the transport.
-	// The leader flushes after leaderOffsetPercent of a round, when the followers' requests have arrived.
+	// Under load the leader flushes roundsPerFlushInterval times in each flush interval of the transport.
 	roundsPerFlushInterval = 2
-	leaderOffsetPercent    = 35
+	// A follower sends its requests without delay up to forwardsPerRound times in a round.
+	forwardsPerRound = 3
 
 	// maxAwaitedIndexes bounds proposer.awaitedIndexes.
 	maxAwaitedIndexes = 64
@@ -31,17 +31,18 @@ const (
 
 // outbox collects outgoing messages until a flush sends one envelope to each node.
 //
-// Each of the leader's flushes costs a packet to and from every peer, and an fsync on every node. So under load the
-// cluster works in rounds: the followers flush their requests at the same time, and the leader its appends and heartbeats
-// shortly after. Votes, acknowledgments and the answers to requests are urgent, and do not wait for a flush.
-// Under light load a follower flushes at once. See journal/flush-interval.md.
+// Each of the leader's flushes costs a packet to and from every peer, and an fsync on every node. So under load it
+// sends its appends and heartbeats in rounds. That is a request's only wait: a follower forwards it at once, unless it
+// has very many. Votes, acknowledgments and the answers to requests are urgent, and do not wait for a flush.
+// See journal/flush-interval.md.
 type outbox struct {
 	*core
-	fences      *fenceTable
-	queues      map[uint64][]*raftpb.Message // by the destination's Raft ID
-	limiter     *rate.Limiter
-	timer       *time.Timer
-	isScheduled bool
+	fences *fenceTable
+	queues map[uint64][]*raftpb.Message // by the destination's Raft ID
+	// leaderLimiter applies only under light load.
+	leaderLimiter, followerLimiter *rate.Limiter
+	timer                          *time.Timer
+	isScheduled                    bool
 	// needsFlush is set while a queued message may not wait for a flush that another one causes.
 	needsFlush bool
 
@@ -61,29 +62,36 @@ type proposer struct {
 
 func newOutbox(c *core, fences *fenceTable) *outbox {
 	return &outbox{
-		core:      c,
-		fences:    fences,
-		queues:    map[uint64][]*raftpb.Message{},
-		limiter:   rate.NewLimiter(rate.Inf, flushBurst),
-		timer:     time.NewTimer(math.MaxInt64),
-		proposers: map[uint64]*proposer{},
+		core:            c,
+		fences:          fences,
+		queues:          map[uint64][]*raftpb.Message{},
+		leaderLimiter:   rate.NewLimiter(rate.Inf, flushBurst),
+		followerLimiter: rate.NewLimiter(rate.Inf, forwardsPerRound),
+		timer:           time.NewTimer(math.MaxInt64),
+		proposers:       map[uint64]*proposer{},
 	}
 }
 
 func (o *outbox) setPeerCount(peerCount int) {
-	o.limiter.SetLimit(rate.Every(min(time.Duration(peerCount)*flushIntervalPerPeer, maxFlushInterval)))
+	o.leaderLimiter.SetLimit(rate.Every(min(time.Duration(peerCount)*flushIntervalPerPeer, maxFlushInterval)))
+}
+
+func (o *outbox) getRoundInterval() time.Duration {
+	return o.options.Transport.GetFlushInterval() / roundsPerFlushInterval
 }
 
 // reserveFlush returns the time until the next flush.
 func (o *outbox) reserveFlush() time.Duration {
-	switch roundInterval := o.options.Transport.GetFlushInterval() / roundsPerFlushInterval; {
-	case !o.isLeader():
-		return transport.ComputeFlushDelay(roundInterval, 0)
-	case roundInterval > 0:
-		return transport.ComputeFlushDelay(roundInterval, roundInterval*leaderOffsetPercent/100)
-	default:
-		return o.limiter.Reserve().Delay()
+	if o.getRoundInterval() == 0 && o.isLeader() {
+		return o.leaderLimiter.Reserve().Delay()
 	}
+	return transport.ComputeFlushDelay(o.getRoundInterval(), 0)
+}
+
+// allowForwarding reports whether this node is a follower whose requests need not wait for the next flush.
+func (o *outbox) allowForwarding() bool {
+	o.followerLimiter.SetLimit(rate.Every(o.getRoundInterval() / forwardsPerRound))
+	return !o.isLeader() && o.followerLimiter.Allow()
 }
 
 // noteProposal records a MsgProp of the follower raftID on the leader.

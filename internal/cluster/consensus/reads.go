@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
@@ -50,6 +51,8 @@ type readQueue struct {
 	sent         []*readBatch
 	answerTerm   uint64 // of the latest MsgReadIndexResp
 	needsRequest bool
+	// forwarded has each follower's latest MsgReadIndex since the last flush, by Raft ID. Its answer covers the earlier ones.
+	forwarded    map[uint64]*raftpb.Message
 	lastSequence uint64
 	lastSentAt   time.Time
 }
@@ -76,8 +79,15 @@ func (q *readQueue) joinBatch() *readBatch {
 	return q.open
 }
 
-// flushReads sends one request, which covers every batch so far.
+// flushReads passes the forwarded requests to Raft, and sends one of its own, which covers every batch so far.
 func (q *readQueue) flushReads() {
+	// A follower would forward a request under its sender's ID, past that sender's fence.
+	if q.isLeader() && !q.leadership.mustPostponeReads() {
+		for _, message := range q.forwarded {
+			q.stepMessage(message)
+		}
+	}
+	clear(q.forwarded)
 	if !q.needsRequest || q.leadership.mustPostponeReads() {
 		return
 	}

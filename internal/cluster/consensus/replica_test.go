@@ -287,8 +287,8 @@ func TestLeaderWithoutOwnRequestsWorksInRoundsForBusyFollowers(t *testing.T) {
 				envelopeCount = -testutil.ToFloat64(c.nodes[leader].metrics.sentEnvelopes)
 			}
 			for _, follower := range followers {
-				// A request waits for the follower's flush and for the leader's, and then takes three hops.
-				replica, timeout := c.nodes[follower].Replica, roundInterval*(100+leaderOffsetPercent)/100+3*maxDelay
+				// A request waits only for the leader's flush, and takes four hops.
+				replica, timeout := c.nodes[follower].Replica, roundInterval+4*maxDelay
 				if round < 0 {
 					timeout = time.Second
 				}

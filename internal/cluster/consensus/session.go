@@ -51,7 +51,7 @@ func newSession(r *Replica, opened *store.Store, contents *store.Contents, isTru
 	s.leadership = &leadership{core: c, outbox: s.outbox, contactTicks: map[uint64]uint64{}}
 	s.outliers = &outlierDetector{core: c, log: s.log, leadership: s.leadership}
 	s.applier = &applier{core: c, hashes: &s.auditor.hashes}
-	s.reads = &readQueue{core: c, leadership: s.leadership, wake: make(chan struct{}, 1)}
+	s.reads = &readQueue{core: c, leadership: s.leadership, wake: make(chan struct{}, 1), forwarded: map[uint64]*raftpb.Message{}}
 	s.history = &historyChecker{core: c, conflicts: map[uint64]uint64{}}
 	s.recovery = &recovery{
 		core: c, loop: s, leadership: s.leadership, history: s.history, fences: fences,
@@ -218,9 +218,13 @@ func (s *session) scheduleFlush() {
 	if !s.log.isBusy || s.isLeader() {
 		s.outbox.sendUrgent()
 	}
-	hasRequests := len(s.proposals.unsent) > 0 || len(s.proposals.forwarded) > 0 || s.reads.needsRequest
-	hasMessages := s.outbox.needsFlush || len(s.outbox.urgent) > 0
-	if s.outbox.isScheduled || (!hasMessages && (!hasRequests || !s.hasLeader())) {
+	hasRequests := s.hasLeader() &&
+		(len(s.proposals.unsent) > 0 || len(s.proposals.forwarded) > 0 || s.reads.needsRequest || len(s.reads.forwarded) > 0)
+	if hasRequests && s.outbox.allowForwarding() {
+		s.flushOutbox()
+		return
+	}
+	if s.outbox.isScheduled || !hasRequests && !s.outbox.needsFlush && len(s.outbox.urgent) == 0 {
 		return
 	}
 	if delay := s.outbox.reserveFlush(); delay > 0 {
@@ -233,6 +237,7 @@ func (s *session) scheduleFlush() {
 
 func (s *session) flushOutbox() {
 	s.outbox.isScheduled = false
+	s.outbox.timer.Stop()
 	if s.hasLeader() {
 		s.proposals.flushProposals()
 		s.reads.flushReads()
