@@ -41,7 +41,7 @@ func (d *outlierDetector) finishWindow() {
 		roundTrips, delays = append(roundTrips, roundTrip.Mean), append(delays, roundTrip.Mean-roundTrip.Minimum)
 	}
 	appendDuration := d.log.takeMeanDuration()
-	latency := findMajorityDuration(roundTrips) + appendDuration
+	latency := transport.FindMajorityDuration(roundTrips) + appendDuration
 	latencies := []time.Duration{latency}
 	for _, nodeID := range d.membership.ListVoterNodes() {
 		if nodeID != d.options.NodeID && peers.IsReachable(nodeID) {
@@ -58,7 +58,7 @@ func (d *outlierDetector) finishWindow() {
 	}
 
 	// A node that has always been distant has clients of its own, so only the delay beyond its distance counts here.
-	d.degradedScore = updateScore(d.degradedScore, findMajorityDuration(delays)+appendDuration, degradedMarginTicks)
+	d.degradedScore = updateScore(d.degradedScore, transport.FindMajorityDuration(delays)+appendDuration, degradedMarginTicks)
 	d.isDegraded = d.degradedScore >= outlierScore || d.isDegraded && d.degradedScore > 0
 	if d.isDegraded {
 		d.alarms.setAlarm(degradedAlarm, "this node refuses requests, because its links, processor or disk are far slower than its peers'")
@@ -73,13 +73,4 @@ func (d *outlierDetector) finishWindow() {
 			"latency", latency, "append_duration", appendDuration, "median_latency", median)
 		d.leadership.transferToFastest()
 	}
-}
-
-// findMajorityDuration returns the time in which enough of the peers answer for a majority with this node.
-func findMajorityDuration(durations []time.Duration) time.Duration {
-	if len(durations) == 0 {
-		return 0
-	}
-	slices.Sort(durations)
-	return durations[(len(durations)-1)/2]
 }

@@ -278,7 +278,7 @@ func TestLightlyLoadedFollowerWaitsForOneFlushOnly(t *testing.T) {
 
 func TestLeaderWithoutOwnRequestsWorksInRoundsForBusyFollowers(t *testing.T) {
 	runClusterTest(t, 12, 12, nil, func(t *testing.T, c *testCluster) {
-		const roundInterval, roundCount, maxDelay = 10 * time.Millisecond, 100, 2 * time.Millisecond
+		const roundInterval, roundCount, maxDelay = 20 * time.Millisecond, 50, 2 * time.Millisecond
 		leader, followers := c.findRoles()
 		var requests sync.WaitGroup
 		var envelopeCount float64

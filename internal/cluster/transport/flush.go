@@ -11,7 +11,11 @@ import (
 const (
 	// The flush interval is 0, or minFlushInterval times a power of two. So the flush times of two intervals coincide.
 	minFlushInterval = 10 * time.Millisecond
-	maxFlushInterval = 20 * time.Millisecond
+	maxFlushInterval = 40 * time.Millisecond
+	// A check-in with an upload waits for about one interval and checkInRoundTripCount round trips between nodes.
+	// An interval above minFlushInterval takes only what those leave of checkInLatencyBudget.
+	checkInRoundTripCount = 5
+	checkInLatencyBudget  = 55 * time.Millisecond
 	// The interval is at most flushIntervalPerRequest for each request a second in the cluster,
 	// and flushIntervalPerPeer for each peer, since the messages of a flush grow with the peers.
 	flushIntervalPerRequest = 62500 * time.Nanosecond
@@ -57,19 +61,22 @@ func (t *Transport) EndRequest() {
 // recordRequestRate updates the flush interval from the ping of the peer peerID.
 func (t *Transport) recordRequestRate(peerID, requestsPerSecond uint64) {
 	peers, clusterRate := *t.peers.Load(), t.requests.rate.GetRate()
+	distances := make([]time.Duration, 0, len(peers))
 	for id, p := range peers {
 		if id == peerID {
 			p.requestsPerSecond.Store(requestsPerSecond)
 		}
 		if p.hasState(peerUp) {
 			clusterRate += float64(p.requestsPerSecond.Load())
+			distances = append(distances, p.latency.getDistance())
 		}
 	}
-	t.flushInterval.Store(int64(computeFlushInterval(clusterRate, len(peers))))
+	t.flushInterval.Store(int64(computeFlushInterval(clusterRate, len(peers), FindMajorityDuration(distances))))
 }
 
-func computeFlushInterval(clusterRate float64, peerCount int) time.Duration {
+func computeFlushInterval(clusterRate float64, peerCount int, roundTrip time.Duration) time.Duration {
 	limit := min(clusterRate*float64(flushIntervalPerRequest), float64(peerCount)*float64(flushIntervalPerPeer))
+	limit = min(limit, float64(max(checkInLatencyBudget-checkInRoundTripCount*roundTrip, minFlushInterval)))
 	for interval := maxFlushInterval; interval >= minFlushInterval; interval /= 2 {
 		if float64(interval) <= limit {
 			return interval

@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,6 +32,9 @@ type RoundTrip struct {
 	Minimum time.Duration
 }
 
+// recentPongCount pongs take 6 to 13 s, in which even a saturated node answers one promptly.
+const recentPongCount = 32
+
 // latencyMeter holds the measurements and the report of one peer.
 type latencyMeter struct {
 	mutex        sync.Mutex
@@ -38,6 +42,9 @@ type latencyMeter struct {
 	pongCount    int
 	hasMinimum   bool
 	report       LatencyReport
+	// recent is a ring buffer of the latest round trips, and nextIndex is its oldest element.
+	recent    []time.Duration
+	nextIndex int
 }
 
 // encodePing returns a ping, whose call ID is this node's requests a second.
@@ -74,9 +81,23 @@ func (p *peer) recordPong(callID uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.sum, m.pongCount = m.sum+roundTrip, m.pongCount+1
+	if len(m.recent) < recentPongCount {
+		m.recent = append(m.recent, 0)
+	}
+	m.recent[m.nextIndex], m.nextIndex = roundTrip, (m.nextIndex+1)%recentPongCount
 	if !m.hasMinimum || roundTrip < m.minimum {
 		m.minimum, m.hasMinimum = roundTrip, true
 	}
+}
+
+// getDistance returns the shortest recent round trip, or 0.
+func (m *latencyMeter) getDistance() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.recent) == 0 {
+		return 0
+	}
+	return slices.Min(m.recent)
 }
 
 // TakeRoundTrips returns an element for each peer that has answered a ping since the previous call.
@@ -109,4 +130,13 @@ func (t *Transport) GetLatencyReport(nodeID uint64) LatencyReport {
 	p.latency.mutex.Lock()
 	defer p.latency.mutex.Unlock()
 	return p.latency.report
+}
+
+// FindMajorityDuration returns the time in which enough of the peers answer for a majority with this node.
+func FindMajorityDuration(durations []time.Duration) time.Duration {
+	if len(durations) == 0 {
+		return 0
+	}
+	slices.Sort(durations)
+	return durations[(len(durations)-1)/2]
 }
