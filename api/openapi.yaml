@@ -364,7 +364,7 @@ paths:
       operationId: list_tasks
       tags: [operators]
       summary: List the cluster's tasks
-      security: [viewer: [], admin: []]
+      security: [viewer: [], backup: [], admin: []]
       responses:
         "200":
           description: The default task, then the others in order of creation
@@ -545,13 +545,31 @@ paths:
       operationId: write_backup
       tags: [operators]
       summary: Stream a backup of every update acknowledged before the call
-      security: [admin: []]
-      responses:
+      security: [backup: [], admin: []]
+      responses: &backupResponses
         "200":
           description: The backup. A failure in mid-stream aborts the connection.
           content:
             application/octet-stream: {}
         default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: write_incremental_backup
+      tags: [operators]
+      summary: Stream a backup without the chunks whose SHA-256 digests are concatenated in the body
+      security: [backup: [], admin: []]
+      requestBody: {$ref: "#/components/requestBodies/Binary"}
+      responses: *backupResponses
+  /v1/backup/verified:
+    put:
+      operationId: record_verified_backup
+      tags: [operators]
+      summary: Report a stored and verified backup, for the metric acfl_backup_age_seconds
+      security: [backup: [], admin: []]
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/VerifiedBackup"}
+      responses: *emptyResponses
   /v1/restore:
     post:
       operationId: restore_backup
@@ -597,6 +615,7 @@ components:
       bearerFormat: JWT
       description: Signed with EdDSA, ES256 or RS256. It needs `kid` and `exp`, and its `sub` is the client_id.
     viewer: {type: http, scheme: bearer, description: An operator token that reads state but no model}
+    backup: {type: http, scheme: bearer, description: An operator token that only takes backups}
     admin: {type: http, scheme: bearer, description: An operator token for every operator endpoint}
   parameters:
     Attributes: {name: Acfl-Attributes, in: header, description: "For the setting eligibility, in form encoding", schema: {type: string, maxLength: 1024}}
@@ -1037,6 +1056,10 @@ components:
         predecessor: {type: string, description: As in Status}
         transition_group_count: {type: integer, description: As in Status}
         ended: {type: boolean, description: As in Status}
+    VerifiedBackup:
+      type: object
+      properties:
+        age_seconds: {type: number, minimum: 0, description: The time since the backup was requested}
     FlushRequest:
       type: object
       properties:

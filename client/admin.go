@@ -2,16 +2,13 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/base/backupframe"
 )
 
 // Admin makes the operator's calls. It is safe for concurrent use.
@@ -218,38 +215,6 @@ func (a *Admin) UnblockClient(ctx context.Context, clientID string) error {
 // EraseClient deletes what the cluster holds about the client, except what deduplication needs.
 func (a *Admin) EraseClient(ctx context.Context, clientID string) error {
 	return a.changeClient(ctx, http.MethodDelete, clientID, "")
-}
-
-// Backup streams a consistent backup to w, and verifies its checksums and its end. After an error, w holds an incomplete one.
-func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
-	r := a.newRequest(http.MethodGet, "/v1/backup", "")
-	r.readReply = func(reply *http.Response) error {
-		output := &errorRecordingWriter{writer: w}
-		err := backupframe.VerifyStream(io.TeeReader(reply.Body, output))
-		return cmp.Or(output.err, err)
-	}
-	return a.sender.sendOnce(ctx, r, nil)
-}
-
-// errorRecordingWriter keeps the first error of writer, which io.TeeReader reports as a read error.
-type errorRecordingWriter struct {
-	writer io.Writer
-	err    error
-}
-
-func (w *errorRecordingWriter) Write(data []byte) (int, error) {
-	byteCount, err := w.writer.Write(data)
-	w.err = cmp.Or(w.err, err)
-	return byteCount, err
-}
-
-// Restore streams backup into a task that does not exist yet.
-func (a *Admin) Restore(ctx context.Context, backup io.Reader) (event api.Event, err error) {
-	r := a.newRequest(http.MethodPost, "/v1/restore", binaryContentType)
-	r.readReply = decodeJSONInto(&event)
-	// net/http closes a body that is an io.Closer, but backup belongs to the caller.
-	err = a.sender.sendOnce(ctx, r, io.NopCloser(backup))
-	return event, err
 }
 
 func (a *Admin) newRequest(method, path, contentType string) request {

@@ -1,68 +1,203 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/base/backupframe"
+	"github.com/acfl/acfl/internal/storage/backup/repository"
+	"github.com/acfl/acfl/internal/storage/blob"
+	"github.com/acfl/acfl/internal/storage/objectstore"
 )
 
+const destinationHelp = "DESTINATION is a directory, or s3://BUCKET/PREFIX with $" + objectstore.EndpointVariable +
+	", $" + objectstore.AccessKeyVariable + " and $" + objectstore.SecretKeyVariable + "."
+
+// backupResult has either File and ByteCount, or Backups.
 type backupResult struct {
-	File      string `json:"file"`
-	ByteCount int64  `json:"byte_count"`
+	File      string       `json:"file,omitempty"`
+	ByteCount int64        `json:"byte_count,omitempty"`
+	Backups   []keptBackup `json:"backups,omitempty"`
 	// OtherTasks are the tasks that the backup does not hold.
 	OtherTasks []string `json:"other_tasks,omitempty"`
 }
 
+type keptBackup struct {
+	repository.Result
+	DeletedIDs []string `json:"deleted_ids,omitempty"`
+}
+
+type backupFlags struct {
+	destination string
+	keepCount   int
+	hasAllTasks bool
+}
+
 func newBackupCommand() *cobra.Command {
-	return defineOperatorCommand(&cobra.Command{
-		Use:   "backup FILE",
-		Short: "Write an online backup of one task",
-		Long:  "Write a backup that holds every update acknowledged before the call. FILE is replaced only by a complete backup.\nIf FILE is -, the backup goes to standard output and the result to standard error.",
-	}, func(call operatorCall) (backupResult, error) {
-		otherTasks, err := listOtherTasks(call)
-		if err != nil {
-			return backupResult{}, err
-		}
-		var counter byteCounter
-		err = call.writeFile(call.arguments[0], func(file io.Writer) error { return call.admin.Backup(call.ctx, io.MultiWriter(file, &counter)) })
-		return backupResult{File: call.arguments[0], ByteCount: int64(counter), OtherTasks: otherTasks}, err
-	}, func(output io.Writer, result backupResult) {
-		fmt.Fprintf(output, "Wrote %s (%d bytes)\n", result.File, result.ByteCount)
-		if len(result.OtherTasks) > 0 {
-			fmt.Fprintf(output, "Each other task needs its own backup: %s\n", strings.Join(result.OtherTasks, ", "))
-		}
-	})
+	var flags backupFlags
+	command := defineOperatorCommand(&cobra.Command{
+		Use:   "backup {FILE | --to DESTINATION}",
+		Short: "Write an online backup of one task, or of all",
+		Long: "Write a backup that holds every update acknowledged before the call, read it back and verify it.\n" +
+			"FILE is replaced only by a complete backup. If FILE is -, the backup goes to standard output and the result to standard error.\n" +
+			destinationHelp + "\nIt keeps several backups of each task, and receives only the chunks that it lacks.",
+	}, flags.writeBackups, printBackupResult)
+	command.Args = requireFileOrFlag("to", "keep", "all-tasks")
+	command.Flags().StringVar(&flags.destination, "to", "", "add the backup to `DESTINATION`")
+	command.Flags().IntVar(&flags.keepCount, "keep", 7, "then delete all but the last `COUNT` backups of the task from DESTINATION")
+	command.Flags().BoolVar(&flags.hasAllTasks, "all-tasks", false, "back up every task that has a model")
+	command.MarkFlagsMutuallyExclusive("task", "all-tasks")
+	return command
 }
 
-func listOtherTasks(call operatorCall) (names []string, _ error) {
+// requireFileOrFlag accepts either one argument, or the flag called name. Only the latter allows dependentNames.
+func requireFileOrFlag(name string, dependentNames ...string) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		expectedCount := 1
+		if command.Flags().Changed(name) {
+			expectedCount = 0
+		}
+		for _, dependent := range dependentNames {
+			if command.Flags().Changed(dependent) && expectedCount == 1 {
+				return fmt.Errorf("--%s requires --%s DESTINATION in place of FILE", dependent, name)
+			}
+		}
+		if len(arguments) != expectedCount {
+			return fmt.Errorf("expected %d arguments, got %q; usage: %s", expectedCount, arguments, command.UseLine())
+		}
+		return nil
+	}
+}
+
+// getTaskName returns the name of the selected task.
+func (call operatorCall) getTaskName() string {
+	_, name, _ := strings.Cut(call.target.Endpoints[0], api.TasksPath)
+	return cmp.Or(strings.Trim(name, "/"), api.DefaultTaskName)
+}
+
+// useTask calls use with an Admin of the task called name.
+func (call operatorCall) useTask(name string, use func(*client.Admin) error) error {
+	if name == call.getTaskName() {
+		return use(call.admin)
+	}
+	admin, err := call.target.newAdmin(api.FormatTaskURLs(call.target.ClusterEndpoints, name), operatorRetryTimeout)
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	return use(admin)
+}
+
+func (f *backupFlags) writeBackups(call operatorCall) (result backupResult, _ error) {
+	if f.keepCount < 1 {
+		return result, fmt.Errorf("--keep is %d, expected at least 1", f.keepCount)
+	}
 	tasks, err := call.listTasks()
-	if len(tasks) < 2 {
-		return nil, err
+	if err != nil {
+		return result, err
 	}
-	selected, err := call.admin.GetTask(call.ctx)
+	var names []string
 	for _, task := range tasks {
-		if task.TaskID != "" && task.TaskID != selected.TaskID {
+		if task.TaskID != "" && f.hasAllTasks {
 			names = append(names, task.Name)
+		} else if task.TaskID != "" && task.Name != call.getTaskName() {
+			result.OtherTasks = append(result.OtherTasks, task.Name)
 		}
 	}
-	return names, err
+	if len(call.arguments) == 1 {
+		result.File = call.arguments[0]
+		result.ByteCount, err = writeBackupFile(call, result.File)
+		return result, err
+	}
+	if !f.hasAllTasks {
+		names = []string{call.getTaskName()}
+	}
+	store, err := objectstore.Open(f.destination, os.Getenv)
+	if err != nil {
+		return result, err
+	}
+	// A task that fails, such as a stalled one, does not prevent the backups of the others.
+	var failures []error
+	for _, name := range names {
+		err := call.useTask(name, func(admin *client.Admin) error {
+			kept, err := f.addBackup(call.ctx, admin, repository.Repository{Store: store, Task: name})
+			result.Backups = append(result.Backups, kept)
+			return err
+		})
+		if err != nil {
+			failures = append(failures, fmt.Errorf("task %s: %w", name, err))
+		}
+	}
+	return result, errors.Join(failures...)
 }
 
-func newRestoreCommand() *cobra.Command {
-	return defineOperatorCommand(&cobra.Command{
-		Use:   "restore FILE",
-		Short: "Load a backup as the default task, or the one that --task names",
-		Long:  "Load a backup as the default task, or the one that --task names. That task must not exist.\nThe restore starts a new generation, so versions and group IDs never repeat.\nIf FILE is -, the backup is read from standard input.",
-	}, func(call operatorCall) (api.Event, error) {
-		file, err := call.openFile(call.arguments[0])
-		if err != nil {
-			return api.Event{}, err
+func (f *backupFlags) addBackup(ctx context.Context, admin *client.Admin, backups repository.Repository) (kept keptBackup, err error) {
+	kept.Result, err = backups.WriteBackup(ctx, func(ctx context.Context, knownDigests blob.Manifest, output io.Writer) error {
+		return admin.BackupIncrementally(ctx, knownDigests, output)
+	})
+	if err != nil {
+		return kept, err
+	}
+	kept.DeletedIDs, err = backups.Prune(ctx, f.keepCount)
+	if err = errors.Join(err, recordVerifiedBackup(ctx, admin, kept.Time)); err != nil {
+		return kept, fmt.Errorf("backup %s is complete, but then: %w", kept.ID, err)
+	}
+	return kept, nil
+}
+
+// writeBackupFile records the backup as verified unless it goes to standard output, which cannot be read back.
+func writeBackupFile(call operatorCall, path string) (byteCount int64, _ error) {
+	var counter byteCounter
+	startTime := time.Now()
+	err := call.writeFile(path, func(file io.Writer) error { return call.admin.Backup(call.ctx, io.MultiWriter(file, &counter)) })
+	if err != nil || path == standardStreamPath {
+		return int64(counter), err
+	}
+	file, err := call.openFile(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	if err := backupframe.VerifyStream(file); err != nil {
+		return 0, fmt.Errorf("read %s back: %w", path, err)
+	}
+	// The backup before an upgrade is from a release without that endpoint.
+	if err := recordVerifiedBackup(call.ctx, call.admin, startTime); err != nil && !client.HasCode(err, api.CodeNotFound) {
+		return 0, fmt.Errorf("%s is complete, but then: %w", path, err)
+	}
+	return int64(counter), nil
+}
+
+func recordVerifiedBackup(ctx context.Context, admin *client.Admin, startTime time.Time) error {
+	return admin.RecordVerifiedBackup(ctx, api.VerifiedBackup{AgeSeconds: time.Since(startTime).Seconds()})
+}
+
+func printBackupResult(output io.Writer, result backupResult) {
+	if result.File != "" {
+		fmt.Fprintf(output, "Wrote %s (%d bytes)\n", result.File, result.ByteCount)
+	} else if len(result.Backups) == 0 {
+		fmt.Fprintln(output, "No task has a model")
+	}
+	for _, backup := range result.Backups {
+		fmt.Fprintf(output, "Verified backup %s of task %s: %d bytes, of which %d were new\n", backup.ID, backup.Task, backup.ByteCount, backup.WrittenByteCount)
+		if len(backup.DeletedIDs) > 0 {
+			fmt.Fprintf(output, "Deleted %s\n", strings.Join(backup.DeletedIDs, ", "))
 		}
-		defer file.Close()
-		return call.admin.Restore(call.ctx, file)
-	}, printEvent)
+		if backup.DamagedObjectCount > 0 {
+			fmt.Fprintf(output, "Earlier backups had %d damaged objects; run \"acfl backups DESTINATION --verify\"\n", backup.DamagedObjectCount)
+		}
+	}
+	if len(result.OtherTasks) > 0 {
+		fmt.Fprintf(output, "Each other task needs its own backup: %s\n", strings.Join(result.OtherTasks, ", "))
+	}
 }

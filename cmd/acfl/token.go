@@ -82,12 +82,12 @@ func loadSigner(keyFile, operatorDirectory string) (*auth.Signer, error) {
 func newOperatorTokenCommand() *cobra.Command {
 	return defineCommand(&cobra.Command{
 		Use:       "operator ROLE",
-		Short:     "Print a new admin or viewer token, and its entry for auth.operator_tokens_file",
-		ValidArgs: []string{string(auth.RoleAdmin), string(auth.RoleViewer)},
+		Short:     "Print a new admin, viewer or backup token, and its entry for auth.operator_tokens_file",
+		ValidArgs: []string{string(auth.RoleAdmin), string(auth.RoleViewer), string(auth.RoleBackup)},
 	}, func(_ context.Context, arguments []string) (result tokenResult, err error) {
 		role := auth.Role(arguments[0])
 		if !role.IsOperator() {
-			return result, fmt.Errorf("ROLE must be admin or viewer, got %q", role)
+			return result, fmt.Errorf("ROLE must be admin, viewer or backup, got %q", role)
 		}
 		result.Token, result.Entry = auth.GenerateOperatorToken(role)
 		return result, nil

@@ -117,6 +117,8 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 		err = l.addRetention(store, kind.AddRetention)
 	case *ledgerpb.Command_DeleteRetention:
 		l.deleteRetention(store, kind.DeleteRetention.Id)
+	case *ledgerpb.Command_RecordBackup:
+		l.updateControl(store, func(control *ledgerpb.Control) { control.VerifiedBackupUnixMilliseconds = kind.RecordBackup })
 	case *ledgerpb.Command_RestartEpoch:
 		err = l.restartEpoch(store, kind.RestartEpoch)
 	case *ledgerpb.Command_RequestSeal:

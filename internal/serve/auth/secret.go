@@ -31,7 +31,7 @@ func loadOperatorRoles(path string) (map[tokenDigest]Role, error) {
 		role := Role(name)
 		digest, err := hex.DecodeString(strings.TrimSpace(line[len(name):]))
 		if err != nil || len(digest) != sha256.Size || !role.IsOperator() {
-			return nil, fmt.Errorf(`%s: entry %d is not "admin SHA256" or "viewer SHA256"`, path, index+1)
+			return nil, fmt.Errorf(`%s: entry %d is not "admin SHA256", "viewer SHA256" or "backup SHA256"`, path, index+1)
 		}
 		roles[tokenDigest(digest)] = role
 	}

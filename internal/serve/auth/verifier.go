@@ -31,15 +31,16 @@ const (
 // Role is the class of endpoints that a token may call.
 type Role string
 
-// The roles. A viewer reads status, groups, events, settings and metrics, but no model.
+// The roles. A viewer reads status, groups, events, settings and metrics, but no model. RoleBackup lists the tasks and backs them up.
 const (
 	RoleClient Role = "client"
 	RoleViewer Role = "viewer"
+	RoleBackup Role = "backup"
 	RoleAdmin  Role = "admin"
 )
 
 // IsOperator reports whether r is the role of an operator token.
-func (r Role) IsOperator() bool { return r == RoleAdmin || r == RoleViewer }
+func (r Role) IsOperator() bool { return r == RoleAdmin || r == RoleViewer || r == RoleBackup }
 
 // ValidateClientID returns an *api.Problem unless clientID is a valid client ID.
 func ValidateClientID(clientID string) error {

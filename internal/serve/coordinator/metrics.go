@@ -39,6 +39,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	if state == nil {
 		return
 	}
+	emit("acfl_backup_age_seconds", "Time since the start of the last verified backup, or +Inf.", gauge, c.getBackupAgeSeconds(), nil)
 	emit("acfl_disk_group_limit", "The number of groups that the disks can carry.", gauge, float64(c.Capacity.GetPlan(state).CountMaxGroups()), nil)
 	fleets := describeFleets(state)
 	for _, seed := range state.Pool.ListSeeds() {

@@ -126,7 +126,7 @@ func TestDeletionUnderLoadReachesANodeThatWasDown(t *testing.T) {
 		}
 		repeatUntilDeleted(func() error {
 			return c.nodes[2].UseTask(c.ctx, "emoji", func(ctx context.Context, coordinator server.Coordinator) error {
-				return coordinator.WriteBackup(ctx, &bytes.Buffer{})
+				return coordinator.WriteIncrementalBackup(ctx, nil, &bytes.Buffer{})
 			})
 		})
 		time.Sleep(time.Second)

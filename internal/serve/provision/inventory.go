@@ -40,6 +40,7 @@ const (
 	authorityKeyFile    = "ca-key.pem"
 	adminTokenFile      = "admin-token"
 	viewerTokenFile     = "viewer-token"
+	backupTokenFile     = "backup-token"
 	signingKeyFile      = "client-signing-key.pem"
 	certificateFile     = "node.pem"
 	certificateKeyFile  = "node-key.pem"

@@ -135,13 +135,15 @@ func generateSecrets(inventory *Inventory) (map[string][]byte, error) {
 	}
 	adminToken, adminLine := auth.GenerateOperatorToken(auth.RoleAdmin)
 	viewerToken, viewerLine := auth.GenerateOperatorToken(auth.RoleViewer)
+	backupToken, backupLine := auth.GenerateOperatorToken(auth.RoleBackup)
 	maps.Copy(files, map[string][]byte{
 		authorityFile:      authority.Certificate,
 		authorityKeyFile:   authority.Key,
 		signingKeyFile:     signingKey,
 		adminTokenFile:     []byte(adminToken + "\n"),
 		viewerTokenFile:    []byte(viewerToken + "\n"),
-		operatorTokensFile: []byte(adminLine + "\n" + viewerLine + "\n"),
+		backupTokenFile:    []byte(backupToken + "\n"),
+		operatorTokensFile: []byte(adminLine + "\n" + viewerLine + "\n" + backupLine + "\n"),
 	})
 	files[path.Join(clientKeysDirectory, signer.KeyID+".pem")] = signer.EncodePublicKey()
 	return files, nil

@@ -25,6 +25,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/serve/auth"
 	"github.com/acfl/acfl/internal/serve/config"
+	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/spool"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -87,7 +88,7 @@ func (*fakeCoordinator) AddFrozenTensors(_ context.Context, body []byte) ([][]by
 	return [][]byte{body}, nil
 }
 
-func (f *fakeCoordinator) WriteBackup(_ context.Context, writer io.Writer) error {
+func (f *fakeCoordinator) WriteIncrementalBackup(_ context.Context, _ []blob.Digest, writer io.Writer) error {
 	return f.backup(writer)
 }
 
@@ -293,10 +294,11 @@ func createTokens(t *testing.T) (*auth.Verifier, map[auth.Role]string) {
 	require.NoError(t, err)
 	adminToken, adminLine := auth.GenerateOperatorToken(auth.RoleAdmin)
 	viewerToken, viewerLine := auth.GenerateOperatorToken(auth.RoleViewer)
+	backupToken, backupLine := auth.GenerateOperatorToken(auth.RoleBackup)
 	settings := config.Auth{ClientKeysDirectory: directory, OperatorTokensFile: filepath.Join(directory, "tokens")}
 	require.NoError(t, os.WriteFile(filepath.Join(directory, signer.KeyID+".pem"), signer.EncodePublicKey(), 0o600))
-	require.NoError(t, os.WriteFile(settings.OperatorTokensFile, []byte(adminLine+"\n"+viewerLine), 0o600))
+	require.NoError(t, os.WriteFile(settings.OperatorTokensFile, []byte(adminLine+"\n"+viewerLine+"\n"+backupLine), 0o600))
 	verifier, err := auth.NewVerifier(settings, slog.Default())
 	require.NoError(t, err)
-	return verifier, map[auth.Role]string{auth.RoleClient: clientToken, auth.RoleViewer: viewerToken, auth.RoleAdmin: adminToken}
+	return verifier, map[auth.Role]string{auth.RoleClient: clientToken, auth.RoleViewer: viewerToken, auth.RoleAdmin: adminToken, auth.RoleBackup: backupToken}
 }

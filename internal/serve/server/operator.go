@@ -7,7 +7,6 @@ import (
 	"net/http"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/base/coalesce"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/serve/config"
 )
@@ -191,26 +190,6 @@ func (s *Server) setClientBlocked(e *exchange) error {
 
 func (s *Server) eraseClient(e *exchange) error {
 	return e.writeNoContent(s.tasks.EraseClient(e.ctx, e.clientID))
-}
-
-func (s *Server) writeBackup(e *exchange) error {
-	e.Header().Set("Content-Type", binaryContentType)
-	e.Header().Set("Cache-Control", "no-store")
-	e.isReplyUnbounded = true
-	// HTTP/2 also gives each write to the connection a deadline.
-	if connection, ok := e.ctx.Value(connectionKey{}).(*coalesce.Conn); ok {
-		defer connection.SuspendWriteDeadlines()()
-	}
-	err := e.coordinator.WriteBackup(e.ctx, e)
-	if err != nil && e.status != 0 {
-		// The last frame can name the cause, and the abort of the connection drops buffered bytes.
-		_ = e.controller.Flush()
-	}
-	return err
-}
-
-func (s *Server) restoreBackup(e *exchange) error {
-	return e.writeResult(s.tasks.RestoreTask(e.ctx, e.taskName, streamReader{e}))
 }
 
 // checkHealth succeeds without a quorum: restarting or unlisting such a node would hide its Retry-After.

@@ -54,7 +54,7 @@ func (s *Server) newHandler(r route) http.Handler {
 				requestBytes.Add(float64(e.readBytes))
 				replyBytes.Add(float64(e.writtenBytes))
 			}
-			if slices.Equal(r.roles, adminRoles) && e.isOperator {
+			if r.isPrivileged() && e.isOperator {
 				s.logRequest(r, e, slog.LevelInfo, "admin request", slog.String("task", e.taskName), slog.String("path", request.URL.Path),
 					slog.Int("status", e.status), slog.String("remote_address", request.RemoteAddr))
 			}
@@ -121,7 +121,7 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	}
 	e.markAuthenticated()
 	e.isOperator, e.isCohortMember = identity.Role.IsOperator(), identity.IsCohortMember
-	if slices.Equal(r.roles, adminRoles) {
+	if r.isPrivileged() {
 		defer s.connections.pinConnection(e.ctx)()
 	}
 	if slices.Contains(clusterRouteNames, r.name) {

@@ -41,7 +41,14 @@ var (
 	allRoles      = []auth.Role{auth.RoleClient, auth.RoleViewer, auth.RoleAdmin}
 	operatorRoles = []auth.Role{auth.RoleViewer, auth.RoleAdmin}
 	adminRoles    = []auth.Role{auth.RoleAdmin}
+	backupRoles   = []auth.Role{auth.RoleBackup, auth.RoleAdmin}
+	taskListRoles = []auth.Role{auth.RoleViewer, auth.RoleBackup, auth.RoleAdmin}
 )
+
+// isPrivileged reports whether the route's requests are logged, and their connections are never evicted.
+func (r route) isPrivileged() bool {
+	return slices.Equal(r.roles, adminRoles) || slices.Equal(r.roles, backupRoles)
+}
 
 // clusterRouteNames are the routes that need a token, but no existing task.
 var clusterRouteNames = []string{"list_tasks", "list_client_tasks", "create_task", "restore_backup", "delete_task"}
@@ -64,7 +71,7 @@ func (s *Server) listAPIRoutes() []route {
 		{"get_model", "GET " + api.ModelsPath + "{name}", modelRoles, s.getNamedModel},
 
 		{"get_status", "GET /v1/status", operatorRoles, s.getStatus},
-		{"list_tasks", "GET /v1/tasks", operatorRoles, s.listTasks},
+		{"list_tasks", "GET /v1/tasks", taskListRoles, s.listTasks},
 		{"list_groups", "GET /v1/groups", operatorRoles, s.listGroups},
 		{"search_groups", "GET /v1/groups/search", operatorRoles, s.searchGroups},
 		{"get_group_history", "GET /v1/groups/{id}/history", operatorRoles, s.getGroupHistory},
@@ -85,7 +92,9 @@ func (s *Server) listAPIRoutes() []route {
 		{"block_client", "PUT /v1/clients/{client_id}/block", adminRoles, s.setClientBlocked},
 		{"unblock_client", "DELETE /v1/clients/{client_id}/block", adminRoles, s.setClientBlocked},
 		{"erase_client", "DELETE /v1/clients/{client_id}", adminRoles, s.eraseClient},
-		{"write_backup", "GET /v1/backup", adminRoles, s.writeBackup},
+		{"write_backup", "GET /v1/backup", backupRoles, s.writeBackup},
+		{"write_incremental_backup", "POST /v1/backup", backupRoles, s.writeIncrementalBackup},
+		{"record_verified_backup", "PUT /v1/backup/verified", backupRoles, s.recordVerifiedBackup},
 		{"restore_backup", "POST /v1/restore", adminRoles, s.restoreBackup},
 
 		{"check_health", "GET /healthz", nil, s.checkHealth},

@@ -23,6 +23,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/serve/auth"
 	"github.com/acfl/acfl/internal/serve/config"
+	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/spool"
 )
 
@@ -100,7 +101,8 @@ type Coordinator interface {
 	ReplaceMember(ctx context.Context, member api.Member) error
 	RemoveMember(ctx context.Context, nodeID uint64) error
 	RemoveLostMember(ctx context.Context, nodeID uint64) error
-	WriteBackup(ctx context.Context, writer io.Writer) error
+	WriteIncrementalBackup(ctx context.Context, knownDigests []blob.Digest, writer io.Writer) error
+	RecordVerifiedBackup(ctx context.Context, verified api.VerifiedBackup) error
 }
 
 // Options configure a Server.

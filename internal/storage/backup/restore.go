@@ -64,6 +64,9 @@ func Restore(ctx context.Context, target Target, input io.Reader, now time.Time)
 		if entries := record.GetEntries(); entries != nil {
 			return importEntries(ctx, converter.ConvertEntries(entries))
 		}
+		if digest := record.GetOmittedDigest(); digest != nil {
+			return fmt.Errorf("%w: it is incremental, and omits chunk %x", ErrInvalid, digest)
+		}
 		// Once the task exists, each node fetches those chunks that it needs whole.
 		var batch catalog.Batch
 		batch.AddChunk(record.GetBlob())

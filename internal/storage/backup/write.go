@@ -51,8 +51,9 @@ func waitForStall(ctx context.Context, replica *replicated.Ledger) error {
 	}
 }
 
-// Write writes the backup of retention. It can fail with replicated.ErrSealMissed before the first byte of output.
-func Write(ctx context.Context, replica *replicated.Ledger, retention *replicated.Retention, store *catalog.Store, output io.Writer) (err error) {
+// Write writes the backup of retention, with only the digest of each chunk in knownDigests.
+// It can fail with replicated.ErrSealMissed before the first byte of output.
+func Write(ctx context.Context, replica *replicated.Ledger, retention *replicated.Retention, store *catalog.Store, knownDigests []blob.Digest, output io.Writer) (err error) {
 	startTime := getCountedTime(retention.PreviousView, time.Now())
 	captureContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -80,7 +81,7 @@ func Write(ctx context.Context, replica *replicated.Ledger, retention *replicate
 	if err := writeHistory(ctx, writer, view, replica); err != nil {
 		return err
 	}
-	if err := writeChunks(ctx, writer, store, view); err != nil {
+	if err := writeChunks(ctx, writer, store, view, knownDigests); err != nil {
 		return err
 	}
 	state := &ledgerpb.CreateTask{Task: view.Control.Task, Catalog: view.Catalog, Counters: counters.Encode()}
@@ -147,10 +148,16 @@ func writeHistory(ctx context.Context, writer *frameWriter, view *ledger.View, r
 }
 
 // writeChunks reads a few chunks at a time, in the order of their digests.
-func writeChunks(ctx context.Context, writer *frameWriter, store *catalog.Store, view *ledger.View) error {
+func writeChunks(ctx context.Context, writer *frameWriter, store *catalog.Store, view *ledger.View, knownDigests []blob.Digest) error {
 	digests := catalog.ListDigests(view)
 	slices.SortFunc(digests, func(left, right blob.Digest) int { return bytes.Compare(left[:], right[:]) })
-	for batch := range slices.Chunk(slices.Compact(digests), blob.ConcurrentChunkCount) {
+	digests = slices.Compact(digests)
+	for _, digest := range blob.Intersect(digests, knownDigests) {
+		if err := writer.writeRecord(&backuppb.Record{Kind: &backuppb.Record_OmittedDigest{OmittedDigest: digest[:]}}); err != nil {
+			return err
+		}
+	}
+	for batch := range slices.Chunk(blob.Subtract(digests, knownDigests), blob.ConcurrentChunkCount) {
 		chunks := make([][]byte, len(batch))
 		reads, ctx := errgroup.WithContext(ctx)
 		for index, digest := range batch {

@@ -96,6 +96,7 @@ type Command struct {
 	//	*Command_RestartEpoch
 	//	*Command_AddRetention
 	//	*Command_DeleteRetention
+	//	*Command_RecordBackup
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The task whose ledger applies the command. The default task has number 0.
 	TaskNumber    uint64 `protobuf:"varint,15,opt,name=task_number,json=taskNumber,proto3" json:"task_number,omitempty"`
@@ -300,6 +301,15 @@ func (x *Command) GetDeleteRetention() *Retention {
 	return nil
 }
 
+func (x *Command) GetRecordBackup() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RecordBackup); ok {
+			return x.RecordBackup
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetTaskNumber() uint64 {
 	if x != nil {
 		return x.TaskNumber
@@ -382,6 +392,11 @@ type Command_DeleteRetention struct {
 	DeleteRetention *Retention `protobuf:"bytes,114,opt,name=delete_retention,json=deleteRetention,proto3,oneof"`
 }
 
+type Command_RecordBackup struct {
+	// Sets Control.verified_backup_unix_milliseconds.
+	RecordBackup int64 `protobuf:"varint,130,opt,name=record_backup,json=recordBackup,proto3,oneof"`
+}
+
 func (*Command_CreateTask) isCommand_Kind() {}
 
 func (*Command_AcceptBatch) isCommand_Kind() {}
@@ -415,6 +430,8 @@ func (*Command_RestartEpoch) isCommand_Kind() {}
 func (*Command_AddRetention) isCommand_Kind() {}
 
 func (*Command_DeleteRetention) isCommand_Kind() {}
+
+func (*Command_RecordBackup) isCommand_Kind() {}
 
 // Part is a slice of an encoded Publish or CreateTask that exceeds a Raft entry. The last part applies that command.
 type Part struct {
@@ -2899,9 +2916,11 @@ type Control struct {
 	// The earliest published epoch that has accepted an update which is still held, or 0.
 	FirstHeldEpoch uint64 `protobuf:"varint,53,opt,name=first_held_epoch,json=firstHeldEpoch,proto3" json:"first_held_epoch,omitempty"`
 	// The leader is asked to hold no update of an epoch up to this one.
-	FlushedEpoch  uint64 `protobuf:"varint,54,opt,name=flushed_epoch,json=flushedEpoch,proto3" json:"flushed_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FlushedEpoch uint64 `protobuf:"varint,54,opt,name=flushed_epoch,json=flushedEpoch,proto3" json:"flushed_epoch,omitempty"`
+	// The wall time at which the latest verified backup began, or 0. It only feeds a metric.
+	VerifiedBackupUnixMilliseconds int64 `protobuf:"varint,130,opt,name=verified_backup_unix_milliseconds,json=verifiedBackupUnixMilliseconds,proto3" json:"verified_backup_unix_milliseconds,omitempty"`
+	unknownFields                  protoimpl.UnknownFields
+	sizeCache                      protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -3035,6 +3054,13 @@ func (x *Control) GetFirstHeldEpoch() uint64 {
 func (x *Control) GetFlushedEpoch() uint64 {
 	if x != nil {
 		return x.FlushedEpoch
+	}
+	return 0
+}
+
+func (x *Control) GetVerifiedBackupUnixMilliseconds() int64 {
+	if x != nil {
+		return x.VerifiedBackupUnixMilliseconds
 	}
 	return 0
 }
@@ -4230,7 +4256,7 @@ var File_internal_cluster_ledger_ledgerpb_ledger_proto protoreflect.FileDescript
 
 const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xba\b\n" +
+	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xe2\b\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\vcreate_task\x18\x02 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\n" +
@@ -4251,7 +4277,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0esubmit_advance\x18o \x01(\v2\x14.acfl.ledger.AdvanceH\x00R\rsubmitAdvance\x12@\n" +
 	"\rrestart_epoch\x18p \x01(\v2\x19.acfl.ledger.RestartEpochH\x00R\frestartEpoch\x12=\n" +
 	"\radd_retention\x18q \x01(\v2\x16.acfl.ledger.RetentionH\x00R\faddRetention\x12C\n" +
-	"\x10delete_retention\x18r \x01(\v2\x16.acfl.ledger.RetentionH\x00R\x0fdeleteRetention\x12\x1f\n" +
+	"\x10delete_retention\x18r \x01(\v2\x16.acfl.ledger.RetentionH\x00R\x0fdeleteRetention\x12&\n" +
+	"\rrecord_backup\x18\x82\x01 \x01(\x03H\x00R\frecordBackup\x12\x1f\n" +
 	"\vtask_number\x18\x0f \x01(\x04R\n" +
 	"taskNumberB\x06\n" +
 	"\x04kindJ\x04\b\x16\x10\x17J\x04\b\x14\x10\x15\"c\n" +
@@ -4476,7 +4503,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x16task_time_milliseconds\x18x \x01(\x04R\x14taskTimeMilliseconds\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xe7\x05\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb3\x06\n" +
 	"\aControl\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12\x16\n" +
@@ -4496,7 +4523,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fseal_request\x183 \x01(\v2\x18.acfl.ledger.SealRequestR\vsealRequest\x12?\n" +
 	"\x10pending_advances\x184 \x03(\v2\x14.acfl.ledger.AdvanceR\x0fpendingAdvances\x12(\n" +
 	"\x10first_held_epoch\x185 \x01(\x04R\x0efirstHeldEpoch\x12#\n" +
-	"\rflushed_epoch\x186 \x01(\x04R\fflushedEpoch\"\xbd\x03\n" +
+	"\rflushed_epoch\x186 \x01(\x04R\fflushedEpoch\x12J\n" +
+	"!verified_backup_unix_milliseconds\x18\x82\x01 \x01(\x03R\x1everifiedBackupUnixMilliseconds\"\xbd\x03\n" +
 	"\bCounters\x122\n" +
 	"\x15accepted_update_count\x18\x01 \x01(\x04R\x13acceptedUpdateCount\x120\n" +
 	"\x14applied_update_count\x18\x02 \x01(\x04R\x12appliedUpdateCount\x124\n" +
@@ -4775,6 +4803,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_RestartEpoch)(nil),
 		(*Command_AddRetention)(nil),
 		(*Command_DeleteRetention)(nil),
+		(*Command_RecordBackup)(nil),
 	}
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15].OneofWrappers = []any{}
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42].OneofWrappers = []any{}

@@ -29,6 +29,7 @@ type Record struct {
 	//	*Record_Blob
 	//	*Record_Entries
 	//	*Record_State
+	//	*Record_OmittedDigest
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -98,6 +99,15 @@ func (x *Record) GetState() *ledgerpb.CreateTask {
 	return nil
 }
 
+func (x *Record) GetOmittedDigest() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_OmittedDigest); ok {
+			return x.OmittedDigest
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -115,21 +125,29 @@ type Record_State struct {
 	State *ledgerpb.CreateTask `protobuf:"bytes,3,opt,name=state,proto3,oneof"`
 }
 
+type Record_OmittedDigest struct {
+	// The SHA-256 of a chunk that the reader has, in place of its blob record. A restore refuses it.
+	OmittedDigest []byte `protobuf:"bytes,4,opt,name=omitted_digest,json=omittedDigest,proto3,oneof"`
+}
+
 func (*Record_Blob) isRecord_Kind() {}
 
 func (*Record_Entries) isRecord_Kind() {}
 
 func (*Record_State) isRecord_Kind() {}
 
+func (*Record_OmittedDigest) isRecord_Kind() {}
+
 var File_internal_storage_backup_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_storage_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
-	"-internal/storage/backup/backuppb/backup.proto\x12\vacfl.backup\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\"\x88\x01\n" +
+	"-internal/storage/backup/backuppb/backup.proto\x12\vacfl.backup\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\"\xb1\x01\n" +
 	"\x06Record\x12\x14\n" +
 	"\x04blob\x18\x01 \x01(\fH\x00R\x04blob\x12/\n" +
 	"\aentries\x18\x02 \x01(\v2\x13.acfl.ledger.ImportH\x00R\aentries\x12/\n" +
-	"\x05state\x18\x03 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\x05stateB\x06\n" +
+	"\x05state\x18\x03 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\x05state\x12'\n" +
+	"\x0eomitted_digest\x18\x04 \x01(\fH\x00R\romittedDigestB\x06\n" +
 	"\x04kindB7Z5github.com/acfl/acfl/internal/storage/backup/backuppbb\x06proto3"
 
 var (
@@ -169,6 +187,7 @@ func file_internal_storage_backup_backuppb_backup_proto_init() {
 		(*Record_Blob)(nil),
 		(*Record_Entries)(nil),
 		(*Record_State)(nil),
+		(*Record_OmittedDigest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

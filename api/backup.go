@@ -1,0 +1,7 @@
+package api
+
+// VerifiedBackup reports a backup that was stored, read back and verified.
+type VerifiedBackup struct {
+	// AgeSeconds is the time since the backup was requested.
+	AgeSeconds float64 `json:"age_seconds"`
+}

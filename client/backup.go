@@ -1,0 +1,62 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/backupframe"
+)
+
+// Backup streams a consistent backup to w, and verifies its checksums and its end. After an error, w holds an incomplete one.
+func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
+	return a.streamBackup(ctx, a.newRequest(http.MethodGet, "/v1/backup", ""), nil, w)
+}
+
+// BackupIncrementally is Backup without the chunks whose SHA-256 digests are concatenated in knownDigests. Restore refuses such a backup.
+func (a *Admin) BackupIncrementally(ctx context.Context, knownDigests []byte, w io.Writer) error {
+	return a.streamBackup(ctx, a.newRequest(http.MethodPost, "/v1/backup", binaryContentType), bytes.NewReader(knownDigests), w)
+}
+
+// RecordVerifiedBackup resets the metric acfl_backup_age_seconds. Call it once the stored backup was read back and verified.
+func (a *Admin) RecordVerifiedBackup(ctx context.Context, verified api.VerifiedBackup) (err error) {
+	r := a.newRequest(http.MethodPut, "/v1/backup/verified", jsonContentType)
+	if r.body, err = json.Marshal(verified); err != nil {
+		return err
+	}
+	return a.sender.send(ctx, r)
+}
+
+func (a *Admin) streamBackup(ctx context.Context, r request, body io.Reader, w io.Writer) error {
+	r.readReply = func(reply *http.Response) error {
+		output := &errorRecordingWriter{writer: w}
+		err := backupframe.VerifyStream(io.TeeReader(reply.Body, output))
+		return cmp.Or(output.err, err)
+	}
+	return a.sender.sendOnce(ctx, r, body)
+}
+
+// errorRecordingWriter keeps the first error of writer, which io.TeeReader reports as a read error.
+type errorRecordingWriter struct {
+	writer io.Writer
+	err    error
+}
+
+func (w *errorRecordingWriter) Write(data []byte) (int, error) {
+	byteCount, err := w.writer.Write(data)
+	w.err = cmp.Or(w.err, err)
+	return byteCount, err
+}
+
+// Restore streams backup into a task that does not exist yet.
+func (a *Admin) Restore(ctx context.Context, backup io.Reader) (event api.Event, err error) {
+	r := a.newRequest(http.MethodPost, "/v1/restore", binaryContentType)
+	r.readReply = decodeJSONInto(&event)
+	// net/http closes a body that is an io.Closer, but backup belongs to the caller.
+	err = a.sender.sendOnce(ctx, r, io.NopCloser(backup))
+	return event, err
+}
