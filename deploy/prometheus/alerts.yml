@@ -159,6 +159,14 @@ groups:
           summary: The candidates of group {{ $labels.group }} in task {{ or $labels.task "default" }} keep diverging, so its releases are held.
           description: Clients still get the last checked model. Run "acfl release status --task {{ or $labels.task "default" }}", and check recent changes to client_config and the clients' training.
 
+      - alert: AcflBackupStale
+        expr: min by (task) (acfl_backup_age_seconds) > 26 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Task {{ or $labels.task "default" }} has no verified backup from the last 26 hours.
+          description: Run "acfl backup --all-tasks --to DESTINATION" at least daily, and read the log of its last run.
+
       - alert: AcflCertificateExpiring
         expr: acfl_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         for: 5m

@@ -34,6 +34,7 @@ tests:
       - {series: 'acfl_group_clipped_share{group="2"}', values: 0x450}
       - {series: 'acfl_group_excluded_share{group="2"}', values: 0x30 0.6x420}
       - {series: 'acfl_group_diverged_candidates{group="1"}', values: 1x30 2+1x420}
+      - {series: acfl_backup_age_seconds, values: 90000+60x450}
       - {series: acfl_certificate_expiry_timestamp_seconds, values: 9000000x30 90000x420}
       - {series: acfl_reload_failures_total, values: 0x30 1+1x420}
     promql_expr_test:
@@ -59,6 +60,7 @@ tests:
           - {labels: '{alertname="AcflGroupWorseThanLocal"}', value: 1}
           - {labels: '{alertname="AcflGroupNotLearning"}', value: 2}
           - {labels: '{alertname="AcflReleaseHeld"}', value: 1}
+          - {labels: '{alertname="AcflBackupStale"}', value: 1}
           - {labels: '{alertname="AcflCertificateExpiring"}', value: 1}
           - {labels: '{alertname="AcflReloadFailed"}', value: 1}
 
