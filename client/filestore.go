@@ -31,8 +31,9 @@ type FileStore struct {
 const (
 	stateFormatVersion = 4
 	// reserveBytes exceeds the disk space of a state file without a pending upload.
-	reserveBytes = 16 << 10
-	modelSuffix  = ".model"
+	reserveBytes    = 16 << 10
+	modelSuffix     = ".model"
+	temporarySuffix = ".tmp"
 )
 
 // stateFile is one JSON object: format_version, checksum, and the fields of State other than Deployed.
@@ -181,7 +182,7 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	temporary, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	temporary, err := os.OpenFile(path+temporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -35,11 +34,13 @@ type Tensor struct {
 }
 
 // Model is a decoded model. The caller owns Parameters and may train them in place, unless Options.ShareModels is set.
-// Frozen is always shared, and must not be modified.
+// Frozen and Shapes are always shared, and must not be modified.
 type Model struct {
 	Parameters Parameters
 	Frozen     map[string]Tensor
-	etag       string
+	// Shapes has the shape of each tensor of Parameters.
+	Shapes map[string][]int
+	etag   string
 	// original is the cached model that this one is a copy of, or nil. It is the base of an update's delta.
 	original *Model
 	// base is the model that the packed download was relative to, or nil.
@@ -50,7 +51,7 @@ func (c *Cluster) copyUnlessShared(model *Model) *Model {
 	if c.sharesModels {
 		return model
 	}
-	return &Model{Parameters: model.Parameters.Clone(), Frozen: model.Frozen, etag: model.etag, original: model}
+	return &Model{Parameters: model.Parameters.Clone(), Frozen: model.Frozen, Shapes: model.Shapes, etag: model.etag, original: model}
 }
 
 func (c *Cluster) cloneUnlessShared(parameters Parameters) Parameters {
@@ -121,7 +122,8 @@ func (c *Client) readModel(ctx context.Context, reply *http.Response, group uint
 	if err != nil {
 		return nil, err
 	}
-	if model.Frozen, model.etag = c.cluster.reference.Frozen, etag; etag != "" {
+	model.Frozen, model.Shapes = c.cluster.reference.Frozen, c.cluster.reference.Shapes
+	if model.etag = etag; etag != "" {
 		model = c.cluster.models.addModel(group, model)
 	}
 	return model, nil
@@ -148,13 +150,30 @@ func (c *Client) decodeModel(ctx context.Context, group uint64, body []byte) (mo
 	if err != nil {
 		return nil, err
 	}
-	for name := range c.cluster.reference.Parameters {
-		values, found := model.Parameters[name]
-		if magnitude := float64(tensor.Measure(values).MaxMagnitude); !found || math.IsNaN(magnitude) || math.IsInf(magnitude, 0) {
-			return nil, fmt.Errorf("invalid model: tensor %q is missing or has a value that is not finite", name)
-		}
+	if err := requireFiniteParameters(model.Parameters, c.cluster.task.Load().Tensors); err != nil {
+		return nil, err
 	}
 	return model, nil
+}
+
+func requireFiniteParameters(parameters Parameters, schema []api.TensorSchema) error {
+	for _, t := range schema {
+		if values, found := parameters[t.Name]; t.Trainable && (!found || !tensor.IsFinite(values)) {
+			return fmt.Errorf("invalid model: tensor %q is missing or has a value that is not finite", t.Name)
+		}
+	}
+	return nil
+}
+
+// listShapes returns Model.Shapes.
+func listShapes(schema []api.TensorSchema) map[string][]int {
+	shapes := map[string][]int{}
+	for _, t := range schema {
+		if t.Trainable {
+			shapes[t.Name] = t.Shape
+		}
+	}
+	return shapes
 }
 
 var errModelExpired = errors.New("the model's URL has expired")

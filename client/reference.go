@@ -108,7 +108,7 @@ func (c *Cluster) decodeReference(file *tensor.File) error {
 		return err
 	}
 	frozen, _ := selectFrozenTensors(file, schema.Tensors)
-	c.reference, c.sketches = &Model{Parameters: parameters, Frozen: frozen}, map[string]sketch{}
+	c.reference, c.sketches = &Model{Parameters: parameters, Frozen: frozen, Shapes: listShapes(schema.Tensors)}, map[string]sketch{}
 	for _, t := range schema.Tensors {
 		if t.Trainable {
 			if c.sketches[t.Name], err = decodeSketch(file, t, schema.SignatureSize); err != nil {

@@ -91,7 +91,8 @@ func (c *Client) buildDeferredRound(answer Answer) *Round {
 	if model := c.state.Deployed; model != nil {
 		deployed = candidate{SourceIncumbent, model.Parameters, model.Entry}
 	}
-	model := c.cluster.copyUnlessShared(&Model{Parameters: deployed.parameters, Frozen: c.cluster.reference.Frozen})
+	reference := c.cluster.reference
+	model := c.cluster.copyUnlessShared(&Model{Parameters: deployed.parameters, Frozen: reference.Frozen, Shapes: reference.Shapes})
 	return &Round{
 		Assignment: &Assignment{
 			GroupModel: GroupModel{model, answer.Group, c.state.VersionFloor}, Entry: deployed.entry,

@@ -57,6 +57,12 @@ type Tensor struct {
 	Data  []byte
 }
 
+// Validate refuses an unknown dtype, and data whose length does not match the shape.
+func (t Tensor) Validate() error {
+	entry := headerEntry{DType: t.DType, Shape: append([]int{}, t.Shape...), DataOffsets: []int{0, len(t.Data)}}
+	return entry.validate()
+}
+
 // File is a parsed safetensors body.
 type File struct {
 	// Tensors are sorted by name. Their Data aliases the body.
