@@ -28,7 +28,7 @@ func TestTaskAndSettingsCommands(t *testing.T) {
 	create := []any{"task", "create", model, "--frozen", "bias", "--alias", "output=weight", "--client-config", "@" + clientConfig}
 	c.requireFailure("absent", "task", "create", model, "--frozen", "absent")
 	c.requireFailure(clientConfig, "task", "create", clientConfig)
-	c.requireOutput(`"bias" F32 [2] false [] none "weight" F32 [8] true ["output"]`, create...)
+	c.requireOutput(`"bias" F32 [2] false [] none - "weight" F32 [8] true ["output"]`, create...)
 	c.requireOutput("8 trainable parameters", create...)
 	c.requireFailure("task_conflict", "task", "create", model)
 	c.requireOutput(`client_config {"steps":3} reviewer_paused false`, "settings", "get")
