@@ -44,4 +44,3 @@ func TestLargeTaskSurvivesBackupAndRestart(t *testing.T) {
 		}
 	})
 }
-

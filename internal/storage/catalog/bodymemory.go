@@ -11,10 +11,11 @@ import (
 type BodyMemory struct {
 	// replies has the bodies that clients download, and the bases of the differences that this node encodes.
 	replies *bytecache.Cache[scopedKey]
-	// An encoding holds a model's values, so each takes a slot. A returning client's difference has a fallback, and delays no other body.
-	encodingSlots, differenceSlots chan struct{}
-	limitBytes                     int64
-	scopeCount                     atomic.Uint64
+	// An encoding holds a model's values, so each takes a slot. No check-in's body waits for a download, and no download for
+	// a returning client's difference, which has a fallback.
+	checkInSlots, encodingSlots, differenceSlots chan struct{}
+	limitBytes                                   int64
+	scopeCount                                   atomic.Uint64
 }
 
 type scopedKey struct {
@@ -27,6 +28,6 @@ func NewBodyMemory(limitBytes int64) *BodyMemory {
 	coreCount := runtime.GOMAXPROCS(0)
 	return &BodyMemory{
 		replies: bytecache.New[scopedKey](limitBytes), limitBytes: limitBytes,
-		encodingSlots: make(chan struct{}, max(2, coreCount/3)), differenceSlots: make(chan struct{}, max(1, coreCount/4)),
+		checkInSlots: make(chan struct{}, 2), encodingSlots: make(chan struct{}, max(2, coreCount/3)), differenceSlots: make(chan struct{}, max(1, coreCount/4)),
 	}
 }

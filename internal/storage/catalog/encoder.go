@@ -140,6 +140,7 @@ func (s *Store) encodeBody(ctx context.Context, state *State, source modelSource
 		case baseName == source.name:
 			// The catalog may not keep a head that is soon replaced, and this cache then has the only copy of that base.
 			go s.readStoredBody(ctx, state, baseName)
+			slots = s.bodies.memory.checkInSlots
 		case key.isOptional():
 			if !s.hasBase(state, baseName) {
 				return nil, nil
