@@ -23,9 +23,14 @@ const (
 )
 
 // An inventory request is a generation and a stamp, 8 bytes little-endian each, and digests.
-// Its reply is one byte, which is 1 if the node accepts repairs, and the keys of its readable records of those chunks.
+// Its reply is one byte of the flags below, and the keys of its readable records of those chunks.
 // The node then retains these with that stamp.
 var inventoryMethod = transport.Method{Name: "blob.inventory.2", Bulk: true}
+
+const (
+	flagAcceptsRepairs = 1 << iota
+	flagHeavilyLoaded
+)
 
 // A View is what one state of the ledger says about the voters and the writes.
 type View struct {
@@ -49,7 +54,10 @@ func (s *Store) handleInventory(_ context.Context, from uint64, request []byte) 
 		return nil, fmt.Errorf("the node has the membership generation %d, not %d", generation, requested)
 	}
 	if reply = []byte{0}; s.checkRepairSpace() == nil && s.CheckWritable() == nil {
-		reply[0] = 1
+		reply[0] |= flagAcceptsRepairs
+	}
+	if s.transport.IsHeavilyLoaded() {
+		reply[0] |= flagHeavilyLoaded
 	}
 	for _, d := range Manifest(request[inventoryHeaderBytes:]).AppendDigests(nil) {
 		for _, key := range s.records.retainChunk(d, binary.LittleEndian.Uint64(request[8:])) {
@@ -94,6 +102,8 @@ type inventory struct {
 	nodes, writable []uint64
 	failures        map[uint64]error
 	keys            map[digestPrefix]map[uint64][]segment.Key
+	// isHeavilyLoaded is set if any of nodes is.
+	isHeavilyLoaded bool
 }
 
 // fetchInventory asks nodes, which are voters of view, for at most maxInventoryLength digests.
@@ -109,8 +119,9 @@ func (s *Store) fetchInventory(ctx context.Context, view View, retainedStamp uin
 		if len(reply) == 0 {
 			continue
 		}
+		i.isHeavilyLoaded = i.isHeavilyLoaded || reply[0]&flagHeavilyLoaded != 0
 		// This node's own refusal ends a repair with its cause.
-		if i.nodes = append(i.nodes, node); reply[0] == 1 || node == s.nodeID {
+		if i.nodes = append(i.nodes, node); reply[0]&flagAcceptsRepairs != 0 || node == s.nodeID {
 			i.writable = append(i.writable, node)
 		}
 		for _, key := range Manifest(reply[1:]).AppendDigests(nil) {

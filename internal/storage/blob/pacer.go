@@ -11,7 +11,9 @@ import (
 const (
 	// A repair or a backup reads from all running voters, and takes this much of each one's link.
 	bytesPerNodeSecond = 16 << 20
-	// maxRepairDuration raises that rate for a repair that would otherwise leave the cluster without its margin for longer.
+	// While clients load a voter's link heavily, a repair takes 1/loadedRateDivisor of that.
+	loadedRateDivisor = 8
+	// maxRepairDuration raises either rate for a repair that would otherwise leave the cluster without its margin for longer.
 	maxRepairDuration = 10 * time.Minute
 	// burstDuration lets a small repair run without a delay.
 	burstDuration = time.Second

@@ -231,8 +231,12 @@ func (r *repair) repairChunk(ctx context.Context, d Digest) error {
 		}
 		h.byCode[k], receiverCount = append(h.byCode[k], stored...), max(receiverCount, len(stored))
 	}
-	duration := min(computeTransferDuration(len(data), len(r.view.Voters)-len(listed.failures)), r.maxChunkDuration)
-	r.pacer.wait(ctx, time.Duration(receiverCount)*duration)
+	duration := computeTransferDuration(len(data), len(r.view.Voters)-len(listed.failures))
+	// An operator waits for GoalMargin.
+	if listed.isHeavilyLoaded && r.goal != GoalMargin {
+		duration *= loadedRateDivisor
+	}
+	r.pacer.wait(ctx, time.Duration(receiverCount)*min(duration, r.maxChunkDuration))
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/storage/segment"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
@@ -142,6 +143,38 @@ func TestEmptyZoneReadsEachChunkAboutOnceAndResumes(t *testing.T) {
 		readsPerChunk := float64(readCount.Load()) / 6 / chunkCount
 		require.True(t, 1 <= readsPerChunk && readsPerChunk < 1.4, "4 nodes have read each chunk %.2f times", readsPerChunk)
 	})
+}
+
+// measureZoneRepair returns the time in which an empty zone regains chunkCount chunks of chunkBytes.
+func measureZoneRepair(t *testing.T, chunkCount, chunkBytes int, isLoaded bool) (duration time.Duration) {
+	runWithCluster(t, 6, func(t *testing.T, c testCluster) {
+		chunks, zone := newChunks(generateBlobs(0, chunkCount, chunkBytes)...), c.Voters[4:]
+		var digests []Digest
+		for _, chunk := range chunks {
+			digests = append(digests, chunk.Digest)
+			require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, []Chunk{chunk}, c.Voters, PlacementFragments))
+		}
+		c.wipeNodes(zone...)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() {
+			for isLoaded {
+				c.Nodes[1].Transport.RecordClientBytes(100 << 20)
+				isLoaded = syncutil.Sleep(ctx, 100*time.Millisecond)
+			}
+		}()
+		startTime, view := time.Now(), View{Voters: c.Voters, SettledStamp: 1}
+		c.runOnNodes(zone, func(s *Store) error { return s.Ensure(t.Context(), view, digests, GoalOwnShare) })
+		duration = time.Since(startTime)
+	})
+	return duration
+}
+
+func TestRepairYieldsToClients(t *testing.T) {
+	// The 48 MiB take 0.5 s at the full rate, which is within a burst, and 4 s at an eighth of it.
+	idleDuration, loadedDuration := measureZoneRepair(t, 48, 1<<20, false), measureZoneRepair(t, 48, 1<<20, true)
+	require.True(t, idleDuration < time.Second && 2*time.Second < loadedDuration && loadedDuration < 5*time.Second,
+		"the repair took %v in an idle cluster, and %v in a loaded one", idleDuration, loadedDuration)
 }
 
 func TestRestartInABareMajorityStoresNothing(t *testing.T) {
