@@ -70,7 +70,8 @@ func (n *Node) handleCheckServing(ctx context.Context, _ uint64, _ []byte) ([]by
 	if err := n.ledger.Replica.WaitForRead(ctx); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout/2)
+	// Under load a margin fragment takes up to four syncs, and the default election timeout allows a sync of 300 ms.
+	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout*3/4)
 	defer cancel()
 	reply := append(binary.AppendUvarint(nil, n.ledger.Replica.GetHealth().LeaderID), n.options.Zone...)
 	return reply, cmp.Or(n.checkPayloadStores(ctx), n.checkRepaired(ctx), n.checkMargins(ctx))

@@ -41,6 +41,8 @@ type marginTracker struct {
 	mutex          sync.Mutex
 	incomplete     map[Key]*distribution
 	nodeRetryTimes map[uint64]time.Time
+	// newBytes is the size of the payloads that have entered incomplete since the last selectRepairs.
+	newBytes int
 }
 
 func newMarginTracker(isReachable func(node uint64) bool) *marginTracker {
@@ -52,6 +54,7 @@ func (m *marginTracker) trackPayload(d *distribution) {
 	defer m.mutex.Unlock()
 	if !d.hasMargin() {
 		m.incomplete[d.key] = d
+		m.newBytes += d.encoding.DataBytes
 		syncutil.Notify(m.hasWork)
 	}
 }
@@ -104,11 +107,14 @@ func (m *marginTracker) listCandidates(d *distribution, now time.Time) (candidat
 	return candidates
 }
 
-// selectRepairs returns the candidates of payloads that have no delivery in progress, for about maxBytes of payloads.
-// It signals hasWork while any payload lacks its margin.
-func (m *marginTracker) selectRepairs(maxBytes int) map[*distribution][]uint64 {
+// selectRepairs returns the candidates of payloads that have no delivery in progress.
+// It takes repairBatchBytes more than have arrived since the last call, so the backlog shrinks with each batch,
+// however long a slow node takes for one. It signals hasWork while any payload lacks its margin.
+func (m *marginTracker) selectRepairs() map[*distribution][]uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	maxBytes := min(m.newBytes+repairBatchBytes, maxRepairBatchBytes)
+	m.newBytes = 0
 	if len(m.incomplete) > 0 {
 		syncutil.Notify(m.hasWork)
 	}

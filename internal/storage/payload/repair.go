@@ -10,9 +10,11 @@ import (
 
 const (
 	repairInterval = 250 * time.Millisecond
-	// repairBatchBytes bounds the payloads under repair, so that they delay the fragments of new uploads little.
-	repairBatchBytes   = 2 << 20
-	marginPollInterval = 20 * time.Millisecond
+	// repairBatchBytes bounds what a batch sends beyond the rate of the uploads, so that it delays their fragments little.
+	repairBatchBytes = 2 << 20
+	// maxRepairBatchBytes bounds the memory of a batch.
+	maxRepairBatchBytes = 32 << 20
+	marginPollInterval  = 20 * time.Millisecond
 )
 
 // WaitForMargin returns once each payload that this node replicated before the call has its margin fragment, or is deleted.
@@ -33,7 +35,7 @@ func (s *Store) WaitForMargin(ctx context.Context) error {
 func (s *Store) runRepairs(ctx context.Context) {
 	for syncutil.Sleep(ctx, repairInterval) {
 		for ctx.Err() == nil {
-			repairs := s.margins.selectRepairs(repairBatchBytes)
+			repairs := s.margins.selectRepairs()
 			// A node that has just stopped still counts as reachable, and fails each delivery at once.
 			if len(repairs) == 0 || !s.repairPayloads(ctx, repairs) {
 				break
@@ -59,6 +61,7 @@ func (s *Store) repairPayloads(ctx context.Context, repairs map[*distribution][]
 			s.margins.recordReadFailure(d)
 			continue
 		}
+		t.isRepair = true
 		t.SendFragments(s.sender.selector.RankNodes(candidates).Nodes[:1])
 		t.releaseScratch()
 		startedCount++

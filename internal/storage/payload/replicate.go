@@ -62,6 +62,7 @@ type transfer struct {
 	shards        [][]byte
 	// isHedging is set once the payload's first fragments are queued.
 	isHedging bool
+	isRepair  bool
 	isClosed  atomic.Bool
 	// scratch returns to the pool when Close and every delivery have released it.
 	scratch        []byte

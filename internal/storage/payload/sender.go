@@ -124,8 +124,12 @@ func (s *sender) flushQueues(ctx context.Context, requests *sync.WaitGroup) {
 
 // takeBatch skips the transfers whose Replicate has returned.
 func (q *nodeQueue) takeBatch(node uint64) (batch []*transfer) {
-	takenCount := 0
-	for size := 0; size < requestBytes && takenCount < len(q.transfers); takenCount++ {
+	takenCount, maxBytes := 0, requestBytes
+	// A slow disk needs two syncs for the requests in flight, whatever their size. So a whole batch of repairs must fit in them.
+	if len(q.transfers) > 0 && q.transfers[0].isRepair {
+		maxBytes = maxRepairBatchBytes / maxRequestsInFlight
+	}
+	for size := 0; size < maxBytes && takenCount < len(q.transfers); takenCount++ {
 		t := q.transfers[takenCount]
 		q.queuedBytes -= t.encoding.ComputeFragmentBytes()
 		if t.isClosed.Load() {
