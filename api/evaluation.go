@@ -85,7 +85,7 @@ type Release struct {
 	ReportCount int `json:"report_count"`
 	// EvaluatorShare is the share of recent updates whose clients offered to evaluate. While requests stay unanswered, only confirmed offers count.
 	EvaluatorShare float64 `json:"evaluator_share"`
-	// LastTrial is nil until a trial has ended.
+	// LastTrial is nil until a trial has ended, and after one of fewer than min_release_clients clients.
 	LastTrial *Trial `json:"last_trial"`
 }
 

@@ -845,7 +845,7 @@ components:
         dropped_update_count: {type: integer, description: "Updates that resets have dropped, since the group's last rollback"}
         report_count: {type: integer, description: Clients that have reported in the open trial}
         evaluator_share: {type: number, description: "The share of recent updates whose clients offered to evaluate. While requests stay unanswered, only offers that a loss or a report has confirmed count"}
-        last_trial: {oneOf: [{$ref: "#/components/schemas/Trial"}, {type: "null"}]}
+        last_trial: {oneOf: [{$ref: "#/components/schemas/Trial"}, {type: "null"}], description: "Null also after a trial of fewer than min_release_clients clients"}
     Trial:
       type: object
       properties:

@@ -9,13 +9,13 @@ import (
 var verdictNames = map[Result_Verdict]string{Result_VERDICT_INCONCLUSIVE: "inconclusive", Result_VERDICT_PASSED: "passed", Result_VERDICT_WORSE: "worse"}
 
 // Summarize returns the check as operators see it. isChecked is false if the group's candidates are served without a trial.
-func (s *State) Summarize(isChecked, isApprovable bool) api.Release {
+// It omits a trial of fewer than minClientCount clients, whose mean and standard error can be single clients' losses.
+func (s *State) Summarize(isChecked, isApprovable bool, minClientCount int) api.Release {
 	release := api.Release{
 		IsApprovable: isApprovable, HeldCount: s.HeldCount, ResetCount: s.ResetCount, ResetVersion: s.ResetVersion, DroppedUpdateCount: s.DroppedUpdateCount,
 		ReportCount: len(s.Trial.GetVotes()), EvaluatorShare: s.estimateEvaluatorShare(),
 	}
-	result := s.LastResult
-	if result != nil {
+	if result := s.LastResult; result != nil && int(result.ClientCount) >= minClientCount {
 		release.LastTrial = &api.Trial{
 			Version: result.Version, Verdict: verdictNames[result.Verdict], Fraction: result.Fraction, IsDiverged: result.Diverged,
 			ClientCount: result.ClientCount, LossChange: result.LossChange, StandardError: result.StandardError,
@@ -30,8 +30,12 @@ func (s *State) Summarize(isChecked, isApprovable bool) api.Release {
 		release.State, release.Reason = api.ReleaseUnchecked, "Too few clients report held-out losses, so each candidate is served without a check."
 	case s.HeldCount > 0:
 		release.State = api.ReleaseHeld
-		release.Reason = fmt.Sprintf("The last candidate changed the held-out loss of %d clients by %+.3g (standard error %.2g); worse candidates since the last release: %d, of which diverged and reset: %d.",
-			result.GetClientCount(), result.GetLossChange(), result.GetStandardError(), s.HeldCount, s.ResetCount)
+		release.Reason = "Too few clients evaluated the last candidate to show their losses"
+		if trial := release.LastTrial; trial != nil {
+			release.Reason = fmt.Sprintf("The last candidate changed the held-out loss of %d clients by %+.3g (standard error %.2g)",
+				trial.ClientCount, trial.LossChange, trial.StandardError)
+		}
+		release.Reason += fmt.Sprintf("; worse candidates since the last release: %d, of which diverged and reset: %d.", s.HeldCount, s.ResetCount)
 	case s.Lag != nil:
 		release.State, release.Reason = api.ReleaseEvaluating, fmt.Sprintf("Clients are evaluating a candidate; reports so far: %d.", release.ReportCount)
 	default:

@@ -111,7 +111,7 @@ func (e *Epoch) stepCheck(ctx context.Context, seed *grouping.Seed, group *Group
 	if trial := state.Trial; trial != nil && e.MayWriteModel(seed.ID) {
 		if result := state.DecideTrial(population, e.version, e.taskTime); result != nil {
 			releasedCount := seed.GetState().Aggregator.ReleasedUpdateCount
-			state.Progress = state.Progress.RecordTrial(trial.ComputeRelativeGain(result), releasedCount, e.taskTime)
+			state.Progress = state.Progress.RecordTrial(trial.ComputeRelativeGain(result), releasedCount, population.EstimatedCount, e.taskTime)
 			if err := e.applyResult(ctx, seed, group, trial, result); err != nil {
 				return err
 			}
@@ -245,7 +245,7 @@ func (p publisher) passModel(ctx context.Context, group *Group, model Vector) er
 // DescribeRelease returns the release check of the live group id, as operators see it.
 func (s *State) DescribeRelease(id uint64) api.Release {
 	group := s.Groups[id]
-	release := group.Check.Summarize(s.isChecked(group), group.Vectors[passedModel] != nil)
+	release := group.Check.Summarize(s.isChecked(group), group.Vectors[passedModel] != nil, s.Pool.GetConfig().MinReleaseClients)
 	if s.Privacy != nil && release.State == api.ReleaseUnchecked {
 		release.Reason = "A private task has no release check, so each release is served at once."
 	}

@@ -14,11 +14,13 @@ func TestIntervalNeedsUpdatesWithoutAGainAndIgnoresIdleTime(t *testing.T) {
 	for range caseCount {
 		gain, previous := selectValue(random, 0, 0, 0, 0, 0, worthwhileGain/4, worthwhileGain), progress
 		now, updateCount = now+selectValue(random, 10.0, 600, 1e6), updateCount+random.Uint64N(200)
-		if progress = progress.RecordTrial(gain, updateCount, now); gain == worthwhileGain {
+		clientCount := selectValue(random, 0.0, 50, 1e6)
+		requiredCount := map[float64]uint64{0: 100, 50: 150, 1e6: 500}[clientCount]
+		if progress = progress.RecordTrial(gain, updateCount, clientCount, now); gain == worthwhileGain {
 			countAtGain = updateCount
 		}
 		maxSeconds := min(2*max(previous.GetActiveSeconds(), maxGapSeconds), api.RefreshIntervalSeconds)
-		if seconds := progress.IntervalSeconds; seconds > maxSeconds || seconds > 0 && updateCount-countAtGain < minUpdateCount {
+		if seconds := progress.IntervalSeconds; seconds > maxSeconds || seconds > 0 && updateCount-countAtGain < requiredCount {
 			t.Fatalf("%v became %v, %d updates after a gain", previous, progress, updateCount-countAtGain)
 		} else if seconds > 0 {
 			pacedCount++

@@ -92,7 +92,8 @@ func (r *round) countActiveClients(group *grouping.Seed) (count, threshold int) 
 }
 
 func (r *round) mergeGroup(group, successor *grouping.Seed, result evidence) {
-	if measurement := r.getMeasurement(group); measurement.GetNeighbor() == successor.ID {
+	// An event is permanent, and must not show the loss of a group's last few clients.
+	if measurement := r.getMeasurement(group); measurement.GetNeighbor() == successor.ID && int(measurement.ClientCount) >= r.config.MinReleaseClients {
 		result.MeasuredLossGain = &measurement.MeanGain
 	}
 	intent := grouping.Intent{Type: api.EventMerge, Group: group.ID, Successor: successor.ID, Evidence: encodeEvidence(result)}

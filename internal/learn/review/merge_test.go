@@ -2,6 +2,7 @@ package review
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/acfl/acfl/api"
@@ -75,6 +76,19 @@ func TestMergeWaitsForAMeasuredLossGainBelowTheCost(t *testing.T) {
 			r.failGroupTest(2)
 			requireIntents(t, r, test.expected)
 		})
+	}
+}
+
+func TestMergeEventOmitsTheMeasuredGainOfTooFewClients(t *testing.T) {
+	for clientCount, isShown := range map[uint32]bool{1: false, 4: false, 5: true} {
+		g := newGenerator()
+		r := newTestRound(t, g.drawSamples(90, nil), g.drawCommunity(30, 1))
+		r.pool.GetSeed(2).GetState().NeighborComparison = &grouping.NeighborComparison{Neighbor: 1, MeanGain: 0.02, ClientCount: clientCount}
+		r.failGroupTest(2)
+		requireIntents(t, r, api.EventMerge)
+		if evidence := string(r.intents[0].Evidence); strings.Contains(evidence, "measured_loss_gain") != isShown {
+			t.Errorf("a measurement of %d clients has the evidence %s", clientCount, evidence)
+		}
 	}
 }
 

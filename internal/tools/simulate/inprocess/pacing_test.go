@@ -109,12 +109,15 @@ func TestDeferredClientsDecideATrial(t *testing.T) {
 	}
 }
 
-func TestDefaultsDeferNoRoundOfASmallLoop(t *testing.T) {
+func TestSmallGroupIsDeferredOnlyAfterManyUpdatesWithoutAGain(t *testing.T) {
 	t.Parallel()
-	f := newDecidingFleet(t)
-	// Its initial model is the best one, so no trial finds a gain.
-	community := f.addCommunity(make([]float32, fleetParameterCount), 10, 10)
-	if counts := f.runPacedRounds(50, 1.0/secondsPerHour, community); counts[0] != 500 {
-		t.Errorf("%d of 500 rounds trained", counts[0])
+	for _, roundHours := range []float64{1.0 / secondsPerHour, 0.5} {
+		f := newDecidingFleet(t)
+		// Its initial model is the best one, so no trial finds a gain.
+		community := f.addCommunity(make([]float32, fleetParameterCount), 10, 10)
+		firstCount, laterCount := f.runPacedRounds(10, roundHours, community)[0], f.runPacedRounds(40, roundHours, community)[0]
+		if firstCount != 100 || firstCount+laterCount >= 180 {
+			t.Errorf("%d of the first 100 rounds trained, and %d of the next 400; expected all, and fewer than 80", firstCount, laterCount)
+		}
 	}
 }
