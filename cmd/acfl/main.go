@@ -54,7 +54,7 @@ Start with "acfl demo", or with "acfl cluster up" for a local cluster of your ow
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see %q)", err, command.CommandPath()+" --help")
 	})
-	addCommandGroup(root, "Run a cluster:", newClusterCommand(), newInitCommand(), newServeCommand(), newTokenCommand())
+	addCommandGroup(root, "Run a cluster:", newClusterCommand(), newPlanCommand(), newInitCommand(), newServeCommand(), newTokenCommand())
 	addCommandGroup(root, "Operate a cluster:",
 		newTaskCommand(), newStatusCommand(), newGroupsCommand(), newEventsCommand(), newModelCommand(), newGroupCommand(), newReleaseCommand(),
 		newSettingsCommand(), newClientCommand(), newEpochCommand(), newMemberCommand(), newBackupCommand(), newBackupsCommand(), newRestoreCommand(),

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// heavyBytesPerSecond is half of a link of 1 Gbit/s. The epochs' transfers take much of the rest.
-	heavyBytesPerSecond = 64 << 20
+	// HeavyBytesPerSecond is half of a link of 1 Gbit/s. The epochs' transfers take much of the rest.
+	HeavyBytesPerSecond = 64 << 20
 	loadTimeConstant    = 500 * time.Millisecond
 )
 
@@ -41,8 +41,8 @@ func (t *Transport) RecordClientBytes(byteCount int) {
 	t.load.AddCount(byteCount)
 }
 
-// IsHeavilyLoaded reports whether the node's replies to clients and its Bulk requests exceed heavyBytesPerSecond.
+// IsHeavilyLoaded reports whether the node's replies to clients and its Bulk requests exceed HeavyBytesPerSecond.
 // Senders then save bytes at the cost of CPU time and of spare storage nodes. See journal/flush-interval.md.
 func (t *Transport) IsHeavilyLoaded() bool {
-	return t.load.GetRate() > heavyBytesPerSecond
+	return t.load.GetRate() > HeavyBytesPerSecond
 }

@@ -72,3 +72,15 @@ func (p Plan) CheckGroupCount(groupCount int) error {
 func (p Plan) CountMaxGroups() int {
 	return sort.Search(maxPlannedGroupCount, func(groupCount int) bool { return p.CountNodeBytes(groupCount+1) > p.DiskBytes })
 }
+
+// CountLedgerBytes returns the space that the ledger takes and reserves on each node, beside any Plan.
+func CountLedgerBytes(clientCount int) int64 {
+	return baseReserveBytes + 2*clientRecordBytes*int64(clientCount)
+}
+
+// CountPayloadBytes returns the space at which the limiter admits a load. Its fragments take sealedBytes
+// of a node in the open and the sealed epoch, and heldBytes if the seals may hold as many as they choose.
+func CountPayloadBytes(sealedBytes, heldBytes float64) int64 {
+	neededBytes := sealedBytes / capacityShare
+	return int64(min(neededBytes+heldBytes, neededBytes/(1-heldShare)))
+}

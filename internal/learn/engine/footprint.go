@@ -70,6 +70,9 @@ func (f Footprint) BoundEpochBytes(groupCount, updateCount int) int64 {
 		f.BoundEpochSignatureBytes(groupCount) + int64(groupCount)*f.slotBytes
 }
 
+// CountReleaseBytes returns the bytes that a step computes if it releases its updates.
+func (f Footprint) CountReleaseBytes() int64 { return releasedModelCount*f.modelBytes + f.learnerBytes }
+
 func (f Footprint) countReleases(groupCount, updateCount int) int {
 	releaseCount := min(groupCount, f.maxIdleReleaseCount)
 	if !f.isPrivate {

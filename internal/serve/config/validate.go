@@ -13,7 +13,8 @@ import (
 
 const (
 	maxElectionTimeout = 10 * time.Second
-	minMemoryBytes     = 768 << 20
+	// MinMemoryBytes is the smallest limits.memory_bytes.
+	MinMemoryBytes = 768 << 20
 )
 
 // validator collects failures, so that one run names every invalid setting.
@@ -114,8 +115,8 @@ func (c Config) validateSecurity(v *validator) {
 }
 
 func (l Limits) validate(v *validator) {
-	v.requireCondition(l.MemoryBytes >= minMemoryBytes, "limits.memory_bytes", "must be at least %d, got %d",
-		minMemoryBytes, l.MemoryBytes)
+	v.requireCondition(l.MemoryBytes >= MinMemoryBytes, "limits.memory_bytes", "must be at least %d, got %d",
+		MinMemoryBytes, l.MemoryBytes)
 	requirePositive(v, "limits.max_connections", l.MaxConnections)
 	requirePositive(v, "limits.max_buffered_bytes", l.MaxBufferedBytes)
 	requirePositive(v, "limits.max_spooled_bytes", l.MaxSpooledBytes)

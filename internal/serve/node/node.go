@@ -104,10 +104,13 @@ func (o *Options) setDefaults() {
 
 // getMemoryShareBytes is the limit of each of a node's four large users of memory: whole vectors, encoded models,
 // payloads, and an epoch's sums and steps. The remaining third is for requests and the garbage collector.
-func (o *Options) getMemoryShareBytes() int64 {
+func (o *Options) getMemoryShareBytes() int64 { return ComputeMemoryShareBytes(o.MemoryBytes) }
+
+// ComputeMemoryShareBytes returns the size of each of those four for a limits.memory_bytes. It never falls as that grows.
+func ComputeMemoryShareBytes(memoryBytes int64) int64 {
 	// The executable and the ledger take this much whatever the models are.
 	const fixedBytes = 512 << 20
-	return max(o.MemoryBytes-fixedBytes, o.MemoryBytes/3) / 6
+	return max(memoryBytes-fixedBytes, memoryBytes/3) / 6
 }
 
 func (o *Options) getPath(subdirectory string) string {
