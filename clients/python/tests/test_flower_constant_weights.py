@@ -1,6 +1,7 @@
 """A Flower client's signature is a gradient at constant weights."""
 
 import numpy as np
+import pytest
 import torch
 from torch.utils.checkpoint import checkpoint
 
@@ -32,6 +33,10 @@ def test_reentrant_checkpoint_keeps_signature(cluster):
     assert_parallel_signatures(cluster.get_reference(), plain, CheckpointingClient())
 
 
+@pytest.mark.skipif(
+    "has_torch_function" not in torch.autograd.backward.__code__.co_names,
+    reason="this PyTorch, as 2.10, does not show torch.autograd.backward to a TorchFunctionMode",
+)
 def test_autograd_backward_keeps_signature(cluster):
     class AutogradClient(ConfigurableClient):
         def take_step(self, optimizer, loss):
