@@ -65,4 +65,4 @@ class Devices:
         signature = learner.compute_signature(self._reference, {})
         assignment = client.check_in(signature, evaluate, is_deciding=True)
         evaluate_all_data = functools.partial(learner.evaluate_all_data, config={})
-        return assignment, acfl.select_model(client, assignment, evaluate_all_data).parameters
+        return assignment, acfl.apply_device_rule(client, assignment, evaluate_all_data).parameters

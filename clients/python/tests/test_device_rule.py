@@ -149,7 +149,10 @@ def test_full_disk_deploys_only_durable_model(
     with open_client() as client:
         client._state._database = FullDiskConnection(client._state._database, state_file.parent)
         assignment = client.check_in(None, is_deciding=True)
-        assert acfl.select_model(client, assignment, compute_loss).parameters["weight"] == expected
+        assert (
+            acfl.apply_device_rule(client, assignment, compute_loss).parameters["weight"]
+            == expected
+        )
     offers.headers = headers
     assert run_round(1).parameters["weight"] == max(1, expected)
 

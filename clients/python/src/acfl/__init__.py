@@ -9,13 +9,17 @@ from acfl._deployment import Deployment, load_deployment
 from acfl._encoding import Encoding, Parameters
 from acfl._errors import AcflError, RefusedError, UnavailableError
 from acfl._fine_tuning import PersonalModel, fine_tune
+from acfl._graph import Graph, GraphLearner
 from acfl._learner import Learner
 from acfl._pacing import Answer
+from acfl._published import SelectedModel, load_selected_model, select_model
 from acfl._report import Metrics
 from acfl._round import RoundResult, run_round
-from acfl._selection import select_model
+from acfl._schema import TensorSchema
+from acfl._selection import apply_device_rule
 from acfl._signature import Reference, Signature, compute_signature_scales
-from acfl._task import Task, TensorSchema, encode_task
+from acfl._task import Task
+from acfl._task_file import encode_task
 
 __all__ = [
     "AcflError",
@@ -25,6 +29,8 @@ __all__ = [
     "Cluster",
     "Deployment",
     "Encoding",
+    "Graph",
+    "GraphLearner",
     "Learner",
     "Metrics",
     "Model",
@@ -34,14 +40,17 @@ __all__ = [
     "Reference",
     "RefusedError",
     "RoundResult",
+    "SelectedModel",
     "Signature",
     "Task",
     "TensorSchema",
     "UnavailableError",
+    "apply_device_rule",
     "compute_signature_scales",
     "encode_task",
     "fine_tune",
     "load_deployment",
+    "load_selected_model",
     "run_round",
     "select_model",
 ]

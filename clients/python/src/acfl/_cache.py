@@ -8,7 +8,7 @@ from acfl._state import ChecksumError, State
 
 _logger = logging.getLogger("acfl")
 
-CACHE_NAMES = ("reference", "frozen", "base", "signature", "deployment")
+CACHE_NAMES = ("reference", "frozen", "graph", "base", "signature", "deployment")
 # SQLite refuses a value of more than 10**9 bytes, and copies each value in memory.
 _PART_BYTES = 4 << 20
 
@@ -49,10 +49,12 @@ class Cache:
         if self.get_fingerprint(name) is None:
             # A replacement in one transaction needs the disk space of both bodies.
             self._state.write_deletions([name])
+        self._state.set_values(self.split_body(name, body, fingerprint), deleted_namespaces=[name])
+
+    def split_body(self, name: str, body: bytes, fingerprint: str) -> dict[str, str | memoryview]:
+        """Return the rows that store body, once the namespace name has been deleted."""
         parts = {
             f"{name}.{index}": memoryview(body)[offset : offset + _PART_BYTES]
             for index, offset in enumerate(range(0, len(body), _PART_BYTES))
         }
-        self._state.set_values(
-            {**parts, f"{name}.key": self._key_prefix + fingerprint}, deleted_namespaces=[name]
-        )
+        return {**parts, f"{name}.key": self._key_prefix + fingerprint}

@@ -62,7 +62,7 @@ class Model:
 
 @dataclass(frozen=True)
 class Assignment(Model):
-    """The reply to a check-in. parameters is the served model; see select_model.
+    """The reply to a check-in. parameters is the served model; see apply_device_rule.
 
     Attributes:
         entry: The cluster's name of the served model, or "" if it gave none.
@@ -188,6 +188,10 @@ class Client:
         """Return the reference model and the sketch, which are downloaded once for each task."""
         return self._get_shared_reference().create_copy()
 
+    def get_graph(self) -> bytes:
+        """Return the task's gradient graph for acfl.Graph. It is downloaded once for each task."""
+        return self.cluster.shared_bodies.get_graph(self._download_cache)
+
     def ask_to_train(self, has_held_out_data: Callable[[], bool] = lambda: False) -> Answer:
         """Ask whether to train now, before computing a signature. Call resume_upload first.
 
@@ -232,9 +236,10 @@ class Client:
             evaluate: Returns a model's held-out loss, on the same examples in every call. If the
                 cluster asks, this call reports the losses of the models in its release check.
                 Train from the result's training_parameters.
-            is_deciding: The caller deploys the result of select_model, and trains from
+            is_deciding: The caller deploys the result of apply_device_rule, and trains from
                 training_parameters.
         """
+        self.cluster.shared_bodies.verify_external_tensors()
         headers = self._get_check_in_headers(is_deciding)
         if self._use_model_urls:
             headers["Prefer"] = "return=minimal"

@@ -11,6 +11,7 @@ import httpx
 
 from acfl._connection import Connection, Token
 from acfl._errors import RefusedError
+from acfl._external import ExternalTensors
 from acfl._pacing import build_attribute_header, format_client_path
 from acfl._shared_bodies import SharedBodies
 from acfl._signature import Reference
@@ -34,6 +35,8 @@ class Cluster:
         ca_file: A PEM file of the certificates to trust. The default is the system's.
         request_timeout: Seconds without progress after which a request moves to the next node.
         retry_timeout: Seconds after which a call stops retrying and raises UnavailableError.
+        external_tensors: The base model that the application ships, if the task needs one. The
+            arrays must not change afterwards. The default is the base of run_round's learner.
     """
 
     def __init__(
@@ -45,6 +48,7 @@ class Cluster:
         ca_file: str | os.PathLike[str] | None = None,
         request_timeout: float = 15.0,
         retry_timeout: float = 120.0,
+        external_tensors: ExternalTensors | None = None,
     ) -> None:
         if isinstance(endpoints, str):
             endpoints = endpoints.split(",")
@@ -55,7 +59,9 @@ class Cluster:
             endpoints, token, ca_file, request_timeout, retry_timeout, prefix
         )
         self._task: Task | None = None
-        self.shared_bodies = SharedBodies(self.connection, self.get_task, self._verify_reply_task)
+        self.shared_bodies = SharedBodies(
+            self.connection, self.get_task, self._verify_reply_task, external_tensors
+        )
 
     def __enter__(self: _Self) -> _Self:
         return self

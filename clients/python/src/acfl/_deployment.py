@@ -35,6 +35,7 @@ class Deployment:
 def load_deployment(state_file: str | os.PathLike[str]) -> Deployment | None:
     """Return the model of the last round, or None before the first. It uses no network.
 
+    The result lacks the task's external tensors, which the state file does not hold.
     While a Client has state_file open, call its method load_deployment instead.
     """
     if not os.path.exists(state_file):
@@ -60,9 +61,10 @@ def read_deployment(cache: Cache, frozen: Parameters) -> Deployment | None:
         return None
     tensors, metadata = decode_tensors(body)
     tensors, names = {**frozen, **tensors}, json.loads(metadata["names"])
-    if missing_names := set(names.values()) - tensors.keys():
+    external_names = json.loads(metadata.get("external", "[]"))
+    if missing_names := set(names.values()).difference(tensors, external_names):
         raise AcflError(f"state_file lacks the frozen tensors {sorted(missing_names)}; run a round")
-    parameters = {alias: tensors[name] for alias, name in names.items()}
+    parameters = {alias: tensors[name] for alias, name in names.items() if name in tensors}
     return Deployment("incumbent", entry, parameters, float(metadata["excess"]))
 
 
@@ -76,4 +78,6 @@ def write_deployment(cache: Cache, task: Task, frozen: Parameters, deployment: D
     }
     names = {name: item.name for item in task.tensors for name in (item.name, *item.aliases)}
     metadata = {"names": json.dumps(names), "excess": repr(deployment.excess)}
+    if external_names := [schema.name for schema in task.tensors if schema.sha256]:
+        metadata["external"] = json.dumps(external_names)
     cache.save_body("deployment", encode_tensors(tensors, metadata), deployment.entry)

@@ -10,17 +10,27 @@ class RefusedError(AcflError):
 
     Attributes:
         next_upload_seconds: If positive, the time until the next round.
+        request_id: The ID under which the node has logged the request, or "".
     """
 
-    def __init__(self, status: int, code: str, detail: str, next_upload_seconds: int = 0) -> None:
+    def __init__(
+        self,
+        status: int,
+        code: str,
+        detail: str,
+        next_upload_seconds: int = 0,
+        request_id: str = "",
+    ) -> None:
         super().__init__(status, code, detail)
         self.next_upload_seconds = next_upload_seconds
+        self.request_id = request_id
         self.status = status
         self.code = code
         self.detail = detail
 
     def __str__(self) -> str:
-        return f"{self.code} (HTTP {self.status}): {self.detail}"
+        suffix = f" (request ID {self.request_id})" if self.request_id else ""
+        return f"{self.code} (HTTP {self.status}): {self.detail}{suffix}"
 
 
 class UnavailableError(AcflError):

@@ -1,12 +1,15 @@
 """The interface of a device's model and data, and the calls that isolate its memory."""
 
+import math
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, nullcontext
+from numbers import Real
 from typing import Any
 
 from acfl._autocast import disable_autocast_cache
 from acfl._encoding import Parameters
+from acfl._external import ExternalTensors
 from acfl._parameters import isolate_parameters
 from acfl._report import Metrics
 from acfl._safetensors import convert_array
@@ -68,6 +71,14 @@ class Learner(ABC):
         """
         return {}
 
+    def export_external_tensors(self, names: Collection[str]) -> ExternalTensors:
+        """Return the named tensors of the base model, if the learner holds it.
+
+        run_round calls it once, unless the Cluster has external_tensors. The arrays must not
+        change afterwards.
+        """
+        return {}
+
     def preserve_model(self) -> AbstractContextManager[None]:
         """Return a context manager that restores the deployed model if its block raises.
 
@@ -101,3 +112,19 @@ def evaluate_copy(
     """Call an evaluation method of a learner so that it cannot modify parameters."""
     loss = evaluate(isolate_parameters(evaluate, parameters), config)
     return None if loss is None else float(loss)
+
+
+def require_reiterable(*datasets: Iterable[Any]) -> None:
+    if any(isinstance(batches, Iterator) for batches in datasets):
+        raise TypeError("batches must be iterable repeatedly; pass a list, not an iterator")
+
+
+def parse_training_config(defaults: Mapping[str, Any], config: Any) -> tuple[float, int]:
+    """Return learning_rate and epoch_count. The keys of config override those of defaults."""
+    settings = {**defaults, **(config if isinstance(config, Mapping) else {})}
+    learning_rate, epoch_count = settings["learning_rate"], settings["epoch_count"]
+    if not (isinstance(learning_rate, Real) and 0 <= float(learning_rate) < math.inf):
+        raise ValueError(f"learning_rate is {learning_rate!r}, expected a non-negative number")
+    if not (isinstance(epoch_count, Real) and float(epoch_count) >= 1 and epoch_count % 1 == 0):
+        raise ValueError(f"epoch_count is {epoch_count!r}, expected a positive integer")
+    return float(learning_rate), int(float(epoch_count))

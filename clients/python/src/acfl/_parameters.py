@@ -1,6 +1,6 @@
 """Arithmetic on a model's tensors."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection
 from types import FunctionType
 from typing import Any, TypeVar
 from weakref import WeakSet, WeakValueDictionary
@@ -14,6 +14,8 @@ from acfl._safetensors import Array, BFloat16
 # A sample of this size shows at once that a typical float32 tensor is not a 16-bit one,
 # or differs from another.
 _SAMPLE_SIZE = 64
+# A round copies its model for each call of a custom learner. Larger frozen tensors are shared.
+_MAX_COPIED_FROZEN_BYTES = 16 << 20
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
@@ -22,11 +24,12 @@ _shared_arrays: WeakValueDictionary[int, Array] = WeakValueDictionary()
 _read_only_functions: WeakSet[Callable[..., Any]] = WeakSet()
 
 
-def share_arrays(arrays: Iterable[Array]) -> None:
-    """Make arrays read-only, and exempt them from copy_parameters."""
-    for values in arrays:
-        values.flags.writeable = False
-        _shared_arrays[id(values)] = values
+def share_large_arrays(arrays: Collection[Array]) -> None:
+    """If arrays are large in total, make them read-only and exempt them from copy_parameters."""
+    if sum(values.nbytes for values in arrays) > _MAX_COPIED_FROZEN_BYTES:
+        for values in arrays:
+            values.flags.writeable = False
+            _shared_arrays[id(values)] = values
 
 
 def is_shared(values: Array) -> bool:

@@ -82,7 +82,8 @@ def parse_node_problem(status: int, content: bytes) -> RefusedError | None:
         delay = max(0, int(problem.get("next_upload_s", 0)))
     except (KeyError, OverflowError, RecursionError, TypeError, ValueError):
         return None
-    return RefusedError(status, problem["code"], problem.get("detail", ""), delay)
+    detail, request_id = problem.get("detail", ""), problem.get("request_id", "")
+    return RefusedError(status, problem["code"], detail, delay, request_id)
 
 
 def parse_retry_after(reply: httpx.Response) -> float:

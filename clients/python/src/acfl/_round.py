@@ -80,6 +80,7 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
         local_tensors: Glob patterns of tensors that are frozen in the task but trained on the
             device. Their values stay in the client's state file and replace the served ones.
     """
+    client.cluster.shared_bodies.verify_external_tensors(learner.export_external_tensors)
     report = Report()
     try:
         with learner.preserve_model():

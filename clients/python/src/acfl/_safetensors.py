@@ -85,6 +85,12 @@ class BFloat16:
         return np.asarray(np.left_shift(self.bits, 16, dtype=np.uint32)).view(np.float32)
 
 
+def preserve_bfloat16(tensor: Array | BFloat16) -> Array | BFloat16:
+    """Wrap a bfloat16 array of ml_dtypes, which convert_array would widen."""
+    is_bfloat16 = str(getattr(tensor, "dtype", "")) == "bfloat16"
+    return BFloat16(np.asarray(tensor).view(np.uint16)) if is_bfloat16 else tensor
+
+
 def convert_array(name: str, tensor: Any) -> Array:
     """Return tensor as a NumPy array. Types of ml_dtypes, such as bfloat16, are widened exactly."""
     try:
@@ -103,7 +109,7 @@ def encode_tensors(
     tensors: Mapping[str, Array | BFloat16], metadata: Mapping[str, str] | None = None
 ) -> bytes:
     """Serialize tensors. The result does not depend on their order."""
-    entries = [(name, *_get_storage(name, tensor)) for name, tensor in tensors.items()]
+    entries = [(name, *get_storage(name, tensor)) for name, tensor in tensors.items()]
     # Wider elements come first, so that every tensor is aligned without padding.
     entries.sort(key=lambda entry: (-entry[2].itemsize, entry[0]))
     header: dict[str, Any] = {_METADATA_KEY: dict(sorted(metadata.items()))} if metadata else {}
@@ -153,7 +159,8 @@ def _parse_header(body: bytes) -> tuple[dict[str, Any], dict[str, str], memoryvi
     return entries, metadata, memoryview(body)[data_start:]
 
 
-def _get_storage(name: str, tensor: Array | BFloat16) -> tuple[str, Array]:
+def get_storage(name: str, tensor: Array | BFloat16) -> tuple[str, Array]:
+    """Return the safetensors type of tensor, and an array whose bytes are its data."""
     if isinstance(tensor, BFloat16):
         return "BF16", np.asarray(tensor.bits, order="C")
     values = convert_array(name, tensor)

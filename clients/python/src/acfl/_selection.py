@@ -14,7 +14,7 @@ from acfl._parameters import are_models_equal
 _logger = logging.getLogger("acfl")
 
 
-def select_model(
+def apply_device_rule(
     client: Client, assignment: Assignment, evaluate_all_data: EvaluateFunction
 ) -> Deployment:
     """Apply the device rule to the result of check_in(is_deciding=True), and store the choice.

@@ -19,6 +19,7 @@ a CRC-32 of the key and the value, since SQLite has no checksums. Version 1 lack
 The cached bodies are:
 
     reference, frozen     the replies to GET /v1/task/reference?form=compact and /v1/task/frozen
+    graph                 the reply to GET /v1/task/graph
     base                  safetensors of the offsets of the packed model named FINGERPRINT
     signature             little-endian float32 values
     deployment            safetensors of the deployed model without its unchanged frozen tensors;

@@ -17,8 +17,11 @@ _MUTABLE_CONTAINER_TYPES = (dict, defaultdict, OrderedDict, Counter, list, deque
 LossFunction = Callable[[Any, Any], torch.Tensor]
 """Maps (module, batch) to a tensor with one loss per example, as reduction="none" gives."""
 
+MetricsFunction = Callable[[Any, Any], Mapping[str, torch.Tensor]]
+"""Maps (module, batch) to one value per example for each metric, without padding."""
+
 # A model whose parameters all have this value predicts nothing. Zero would make norms divide by 0.
-_CONSTANT_PARAMETER_VALUE = 1e-3
+CONSTANT_PARAMETER_VALUE = 1e-3
 
 LOSS_SCALES = (1.0, 2.0**-8, 2.0**-16)
 """The factors to try on a loss, in order, until its float16 backward pass does not overflow."""
@@ -159,7 +162,7 @@ def _use_constant_parameters(module: torch.nn.Module) -> Iterator[None]:
         for layer in max_norms:
             layer.max_norm = None
         for tensor, values in originals:
-            tensor.data = torch.full_like(values, _CONSTANT_PARAMETER_VALUE)
+            tensor.data = torch.full_like(values, CONSTANT_PARAMETER_VALUE)
         yield
     finally:
         for tensor, values in originals:

@@ -2,10 +2,8 @@
 
 import hashlib
 import logging
-import math
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
-from numbers import Real
 from typing import Any
 
 import numpy as np
@@ -13,11 +11,15 @@ import torch
 
 import acfl
 from acfl._autocast import disable_autocast_cache
+from acfl._external import ExternalTensors
+from acfl._learner import parse_training_config, require_reiterable
 from acfl._parameters import isolate_parameters, mark_read_only
 from acfl._round import match_names
 from acfl._torch_adam import prepare_optimizer
+from acfl._torch_graph import export_graph
 from acfl._torch_losses import (
     LossFunction,
+    MetricsFunction,
     call_loss_function,
     compute_losses,
     compute_mean_gradient,
@@ -38,10 +40,14 @@ from acfl._torch_statistics import (
     update_spectral_norms,
 )
 
-__all__ = ["LossFunction", "MetricsFunction", "TorchLearner", "encode_task", "prepare_optimizer"]
-
-MetricsFunction = Callable[[Any, Any], Mapping[str, torch.Tensor]]
-"""Maps (module, batch) to one value per example for each metric, without padding."""
+__all__ = [
+    "LossFunction",
+    "MetricsFunction",
+    "TorchLearner",
+    "encode_task",
+    "export_graph",
+    "prepare_optimizer",
+]
 
 _logger = logging.getLogger("acfl")
 
@@ -55,6 +61,8 @@ def encode_task(
     local_tensors: Collection[str] = (),
     signature_size: int | None = None,
     client_config: Any = None,
+    external_tensors: Collection[str] = (),
+    graph: bytes | None = None,
 ) -> bytes:
     """Return the task file for Cluster.create_task, with module as the initial model.
 
@@ -70,6 +78,9 @@ def encode_task(
         local_tensors: Glob patterns of tensors that stay on the device; see run_round.
         signature_size: The number of elements in a signature. The default is the cluster's.
         client_config: Any JSON value. TorchLearner reads "learning_rate" and "epoch_count".
+        external_tensors: Glob patterns of the frozen tensors that the application ships, such as
+            ["*"] for the base of LoRA. The task has only their digests.
+        graph: The result of export_graph, for devices without PyTorch.
     """
     if public_batches is not None and loss_function is None:
         raise ValueError("public_batches requires loss_function")
@@ -86,6 +97,10 @@ def encode_task(
             name for name, tensor in state.items() if not (tensor.requires_grad and tensor.numel())
         }
         shared = {name for name in buffers if state[name] in statistics} - frozen - aliases.keys()
+        constants = buffers - frozen - shared
+        external = match_names(
+            [name for name in state if aliases.get(name, name) in constants], external_tensors
+        )
         frozen |= buffers
         tensors = {
             name: export_task_tensor(name, state[name], aliases.get(name, name) in frozen)
@@ -108,6 +123,8 @@ def encode_task(
         signature_size=signature_size,
         client_config=client_config,
         shared_statistics=shared,
+        external_tensors=external,
+        graph=graph,
     )
 
 
@@ -143,8 +160,7 @@ class TorchLearner(acfl.Learner):
         create_optimizer: Callable[..., torch.optim.Optimizer] = torch.optim.SGD,
         metrics_function: MetricsFunction | None = None,
     ) -> None:
-        if isinstance(training_batches, Iterator) or isinstance(held_out_batches, Iterator):
-            raise TypeError("batches must be iterable repeatedly; pass a list, not an iterator")
+        require_reiterable(training_batches, held_out_batches)
         self._module = module
         self._loss_function = loss_function
         self._training_batches = training_batches
@@ -195,7 +211,7 @@ class TorchLearner(acfl.Learner):
     @mark_read_only
     @disable_autocast_cache()
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
-        learning_rate, epoch_count = self._parse_config(config)
+        learning_rate, epoch_count = parse_training_config(self._default_config, config)
         import_parameters(self._module, parameters)
         optimizer = prepare_optimizer(
             self._create_optimizer(self._module.parameters(), lr=learning_rate)
@@ -276,15 +292,13 @@ class TorchLearner(acfl.Learner):
         estimate_statistics(self._module, self._loss_function, self._training_batches)
         self._module.eval()
 
+    def export_external_tensors(self, names: Collection[str]) -> ExternalTensors:
+        with use_training_mode(self._module):
+            tensors = get_tensors(self._module, names)
+            return {
+                name: export_task_tensor(name, tensors[name], is_frozen=True)
+                for name in tensors.keys() & names
+            }
+
     def preserve_model(self) -> AbstractContextManager[None]:
         return preserve_module(self._module)
-
-    def _parse_config(self, config: Any) -> tuple[float, int]:
-        """Return learning_rate and epoch_count."""
-        settings = {**self._default_config, **(config if isinstance(config, Mapping) else {})}
-        learning_rate, epoch_count = settings["learning_rate"], settings["epoch_count"]
-        if not (isinstance(learning_rate, Real) and 0 <= float(learning_rate) < math.inf):
-            raise ValueError(f"learning_rate is {learning_rate!r}, expected a non-negative number")
-        if not (isinstance(epoch_count, Real) and float(epoch_count) >= 1 and epoch_count % 1 == 0):
-            raise ValueError(f"epoch_count is {epoch_count!r}, expected a positive integer")
-        return float(learning_rate), int(float(epoch_count))

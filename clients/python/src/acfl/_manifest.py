@@ -1,0 +1,93 @@
+"""The manifest of a directory that `acfl model publish` wrote. docs/delivery.md has its format."""
+
+import json
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from acfl._errors import AcflError
+from acfl._schema import TensorSchema
+
+_FORMAT_VERSION = 1
+
+
+@dataclass(frozen=True)
+class File:
+    """An immutable file, whose name is its SHA-256."""
+
+    sha256: str
+    byte_count: int
+
+    @classmethod
+    def from_json(cls, document: Mapping[str, Any]) -> "File":
+        if not re.fullmatch("[0-9a-f]{64}", document["sha256"]):
+            raise ValueError(f"sha256 is {document['sha256']!r}, expected 64 hexadecimal digits")
+        return cls(document["sha256"], int(document["bytes"]))
+
+
+@dataclass(frozen=True)
+class Group:
+    id: int
+    entry: str
+    model: File
+
+
+@dataclass(frozen=True)
+class Manifest:
+    """shared_files has the key "initial", and "frozen" if the task serves a frozen tensor."""
+
+    text: str
+    task_id: str
+    sequence: int
+    tensors: tuple[TensorSchema, ...]
+    shared_files: dict[str, File]
+    groups: dict[int, Group]
+    successors: dict[int, int]
+    locales: dict[str, list[Group]]
+    withdrawals: list[tuple[str, str]]
+
+    @classmethod
+    def from_json(cls, text: str) -> "Manifest":
+        """Raise KeyError, TypeError or ValueError if text is no manifest."""
+        document = json.loads(text)
+        if (version := document["format_version"]) != _FORMAT_VERSION:
+            raise AcflError(
+                f"the manifest has format_version {version!r}, expected {_FORMAT_VERSION}; "
+                "upgrade the library"
+            )
+        groups = {
+            item["id"]: Group(item["id"], str(item["entry"]), File.from_json(item["model"]))
+            for item in document["groups"]
+        }
+        file_names = ("initial", "frozen") if "frozen" in document else ("initial",)
+        locales = {"": [], **document["locales"]}
+        return cls(
+            text=text,
+            task_id=document["task_id"],
+            sequence=int(document["sequence"]),
+            tensors=tuple(map(TensorSchema.from_json, document["tensors"])),
+            shared_files={name: File.from_json(document[name]) for name in file_names},
+            groups=groups,
+            successors={int(key): int(item) for key, item in dict(document["successors"]).items()},
+            locales={key: [groups[group] for group in ids] for key, ids in locales.items()},
+            withdrawals=[
+                (str(item["after"]), str(item["last"])) for item in document["withdrawals"]
+            ],
+        )
+
+    def is_withdrawn(self, entry: str) -> bool:
+        return any(after < entry <= last for after, last in self.withdrawals)
+
+    def find_successor(self, group: int) -> int:
+        return self.successors.get(group, group)
+
+    def list_candidates(self, locale: str, max_count: int, own_group: int | None) -> list[Group]:
+        """Return the first groups of the longest listed prefix of locale, and then own_group."""
+        key = locale.lower().replace("_", "-")
+        while key not in self.locales:
+            key = key.rpartition("-")[0]
+        candidates = self.locales[key][:max_count]
+        if own_group in self.groups and self.groups[own_group] not in candidates:
+            candidates.append(self.groups[own_group])
+        return candidates

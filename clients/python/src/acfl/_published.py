@@ -1,0 +1,261 @@
+"""A device that never trains selects its model from the files of `acfl model publish`.
+
+docs/delivery.md has the manifest and the steps. The state file has the bodies initial, frozen and
+incumbent, whose fingerprints are their SHA-256, and these rows:
+
+    manifest     the newest manifest that the device has seen
+    incumbent    JSON of the incumbent's group, entry, sha256 and excess; absent without one
+    tried        JSON list of the SHA-256 of the candidates of the last decision
+"""
+
+import hashlib
+import json
+import math
+import os
+from collections.abc import Mapping
+from contextlib import closing
+from dataclasses import asdict, dataclass, field, replace
+
+from acfl._cache import Cache
+from acfl._connection import Connection
+from acfl._decision import ModelSource, select_source
+from acfl._download import Download
+from acfl._encoding import Parameters
+from acfl._errors import AcflError
+from acfl._evaluation import EvaluateFunction, compute_loss
+from acfl._external import ExternalTensors, verify_external_tensors
+from acfl._manifest import File, Group, Manifest
+from acfl._parameters import copy_parameters, share_large_arrays
+from acfl._safetensors import decode_tensors
+from acfl._schema import decode_model
+from acfl._state import State
+
+# The state file's client_id, which keeps a Client from opening it.
+_OWNER = "(select_model)"
+_REQUEST_TIMEOUT_SECONDS = 15.0
+
+
+@dataclass(frozen=True)
+class SelectedModel:
+    """The model that the device should use.
+
+    Attributes:
+        source: "served" for a new model, "incumbent" for that of an earlier call, or "initial".
+        group: The model's group, or 0 for the initial model.
+    """
+
+    source: ModelSource
+    group: int
+    parameters: Parameters = field(repr=False)
+
+
+@dataclass(frozen=True)
+class _Incumbent:
+    group: int
+    entry: str
+    sha256: str
+    excess: float = 1.0
+
+
+def select_model(
+    base_url: str,
+    state_file: str | os.PathLike[str],
+    evaluate_all_data: EvaluateFunction,
+    *,
+    locale: str = "",
+    external_tensors: ExternalTensors | None = None,
+    max_candidates: int = 4,
+    ca_file: str | os.PathLike[str] | None = None,
+    retry_timeout: float = 10.0,
+) -> SelectedModel:
+    """Try the new published models for locale, apply the device rule, and store the choice.
+
+    It sends only GET requests to a static host, without a token or anything about the data.
+
+    Args:
+        base_url: The URL of the published directory.
+        state_file: The file that holds the choice. It must not be that of a Client.
+        evaluate_all_data: Returns a model's mean loss on the device's data, or None without data.
+        locale: A language tag, such as "de-CH".
+        external_tensors: The base model that the application ships, if the task needs one.
+        max_candidates: The number of the locale's groups to try, apart from the device's own.
+        ca_file: A PEM file of the certificates to trust. The default is the system's.
+        retry_timeout: Seconds after which a request stops retrying and raises UnavailableError.
+    """
+    if max_candidates < 1:
+        raise ValueError(f"max_candidates is {max_candidates}, expected at least 1")
+    connection = Connection([base_url], None, ca_file, _REQUEST_TIMEOUT_SECONDS, retry_timeout)
+    with closing(connection), closing(State(state_file)) as state:
+        store = _Store(state, connection, external_tensors or {})
+        manifest = connection.send_request(
+            "GET",
+            "/manifest.json",
+            lambda reply: Manifest.from_json(reply.content.decode()),
+            {"Cache-Control": "no-cache"},
+        )
+        stored = store.read_manifest()
+        # The edges of a CDN lag, so an older manifest is no error.
+        if stored is not None and manifest.sequence < stored.sequence:
+            store.load_bodies(stored)
+        else:
+            store.load_bodies(manifest)
+            store.accept_manifest(stored)
+            _decide_model(store, evaluate_all_data, locale, max_candidates)
+        return store.build_result()
+
+
+def load_selected_model(
+    state_file: str | os.PathLike[str], *, external_tensors: ExternalTensors | None = None
+) -> SelectedModel | None:
+    """Return the last choice of select_model, or None before the first. It uses no network."""
+    if not os.path.exists(state_file):
+        return None
+    with closing(State(state_file)) as state:
+        store = _Store(state, None, external_tensors or {})
+        if (manifest := store.read_manifest()) is None:
+            return None
+        store.load_bodies(manifest)
+        return store.build_result()
+
+
+def _decide_model(
+    store: "_Store", evaluate: EvaluateFunction, locale: str, max_candidates: int
+) -> None:
+    def measure_loss(body: bytes) -> float:
+        loss = compute_loss(evaluate, store.decode_body(body))
+        return loss if loss is not None and math.isfinite(loss) else math.inf
+
+    incumbent = store.incumbent
+    own_group = store.manifest.find_successor(incumbent.group) if incumbent else None
+    candidates = store.manifest.list_candidates(locale, max_candidates, own_group)
+    if all(group.model.sha256 in store.tried for group in candidates):
+        return
+    known = {*store.tried, incumbent.sha256 if incumbent else None}
+    new_groups = [group for group in candidates if group.model.sha256 not in known]
+    losses: dict[ModelSource, float] = {"initial": measure_loss(store.bodies["initial"])}
+    if losses["initial"] == math.inf:
+        store.deploy_group(candidates[0], store.fetch_body("incumbent", candidates[0].model), 1, [])
+        return
+    if incumbent is not None:
+        losses["incumbent"] = measure_loss(store.bodies["incumbent"])
+    offer: tuple[Group, bytes] | None = None
+    for group in new_groups:
+        loss = measure_loss(body := store.fetch_body("incumbent", group.model))
+        # The device rule's tolerance would make a device alternate between two similar groups.
+        is_eligible = group.id == own_group or loss < losses.get("incumbent", math.inf)
+        if is_eligible and loss < losses.get("served", math.inf):
+            offer, losses["served"] = (group, body), loss
+    source, excess = select_source(losses, incumbent.excess if incumbent else 1.0)
+    tried = [group.model.sha256 for group in candidates]
+    if offer is not None and source == "served":
+        store.deploy_group(*offer, excess, tried)
+    elif incumbent is not None and source == "incumbent":
+        store.save_choice(replace(incumbent, excess=excess), tried)
+    else:
+        store.save_choice(None, tried)
+
+
+class _Store:
+    """The state file, and the static host for the bodies that it lacks. Each write is atomic."""
+
+    manifest: Manifest
+
+    def __init__(
+        self, state: State, connection: Connection | None, external_tensors: ExternalTensors
+    ) -> None:
+        if (owner := state.get_value("client_id", _OWNER)) != _OWNER:
+            raise AcflError(f"state_file belongs to client {owner!r}; select_model needs its own")
+        self._state, self._cache = state, Cache(state, "")
+        self._connection, self._external_tensors = connection, external_tensors
+        self._source: ModelSource = "incumbent"
+        self._frozen: Parameters = {}
+        self.bodies: dict[str, bytes] = {}
+        self.incumbent: _Incumbent | None = None
+        self.tried: list[str] = json.loads(state.get_value("tried", "[]"))
+        if text := state.get_value("incumbent"):
+            incumbent = _Incumbent(**json.loads(text))
+            if (body := self._cache.load_body("incumbent", incumbent.sha256)) is None:
+                self.tried = []
+            else:
+                self.incumbent, self.bodies["incumbent"] = incumbent, body
+
+    def read_manifest(self) -> Manifest | None:
+        text = self._state.get_value("manifest")
+        return None if text is None else Manifest.from_json(text)
+
+    def load_bodies(self, manifest: Manifest) -> None:
+        """Check the external tensors, and load the initial model and the other frozen tensors."""
+        self.manifest = manifest
+        self._frozen = verify_external_tensors(manifest.tensors, self._external_tensors)
+        for name, file in manifest.shared_files.items():
+            self.bodies[name] = self.fetch_body(name, file)
+        if "frozen" in self.bodies:
+            self._frozen = {**decode_tensors(self.bodies["frozen"])[0], **self._frozen}
+        share_large_arrays(self._frozen.values())
+
+    def accept_manifest(self, stored: Manifest | None) -> None:
+        """Store self.manifest before any candidate is downloaded, so that a withdrawal lasts."""
+        manifest, incumbent = self.manifest, self.incumbent
+        files = {
+            name: file
+            for name, file in manifest.shared_files.items()
+            if self._cache.get_fingerprint(name) != file.sha256
+        }
+        if manifest == stored and not files:
+            return
+        # A body that cannot be decoded must not replace a usable one.
+        self.decode_body(self.bodies["initial"])
+        is_same_task = stored is not None and stored.task_id == manifest.task_id
+        is_kept = is_same_task and not (incumbent and manifest.is_withdrawn(incumbent.entry))
+        self.save_choice(incumbent if is_kept else None, self.tried if is_kept else [], files)
+
+    def deploy_group(self, group: Group, body: bytes, excess: float, tried: list[str]) -> None:
+        self.decode_body(body)
+        is_new = self.incumbent is None or self.incumbent.sha256 != group.model.sha256
+        if is_new:
+            self.bodies["incumbent"], self._source = body, "served"
+        incumbent = _Incumbent(group.id, group.entry, group.model.sha256, excess)
+        self.save_choice(incumbent, tried, {"incumbent": group.model} if is_new else {})
+
+    def save_choice(
+        self, incumbent: _Incumbent | None, tried: list[str], files: Mapping[str, File] = {}
+    ) -> None:
+        """Write the manifest, the choice and the bodies that files names."""
+        values = {
+            "client_id": _OWNER,
+            "manifest": self.manifest.text,
+            "incumbent": json.dumps(asdict(incumbent)) if incumbent else None,
+            "tried": json.dumps(tried),
+        }
+        rows = {
+            key: value
+            for name, file in files.items()
+            for key, value in self._cache.split_body(name, self.bodies[name], file.sha256).items()
+        }
+        self._state.set_values({**values, **rows}, [*files, *([] if incumbent else ["incumbent"])])
+        self.incumbent, self.tried = incumbent, tried
+
+    def fetch_body(self, name: str, file: File) -> bytes:
+        """Return the content of file, from the stored body name if that is the same."""
+        if (body := self._cache.load_body(name, file.sha256)) is not None:
+            return body
+        if self._connection is None:
+            raise AcflError(f"the body {name!r} in state_file is damaged; call select_model")
+        path = f"/models/{file.sha256}.safetensors"
+        body = Download(file.byte_count).fetch_remainder(self._connection, path, bytes)
+        if (digest := hashlib.sha256(body).hexdigest()) != file.sha256:
+            raise AcflError(f"the published file {path} is damaged: its SHA-256 is {digest}")
+        return body
+
+    def decode_body(self, body: bytes) -> Parameters:
+        try:
+            return decode_model(self.manifest.tensors, {**decode_tensors(body)[0], **self._frozen})
+        except (KeyError, ValueError) as error:
+            raise AcflError(f"a published model does not fit the manifest: {error!r}") from error
+
+    def build_result(self) -> SelectedModel:
+        body = self.bodies["incumbent" if self.incumbent else "initial"]
+        parameters = copy_parameters(self.decode_body(body))
+        if self.incumbent is None:
+            return SelectedModel("initial", 0, parameters)
+        return SelectedModel(self._source, self.incumbent.group, parameters)

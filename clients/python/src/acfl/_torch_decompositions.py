@@ -1,0 +1,105 @@
+"""Rewrites of the ATen operators that PyTorch's ONNX exporter lacks or converts incorrectly."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch._decomp import core_aten_decompositions
+
+aten = torch.ops.aten
+
+
+def get_decompositions() -> dict[Any, Callable[..., Any]]:
+    """Return the table for make_fx. ONNX has no operator for any backward pass."""
+    table: Any = core_aten_decompositions()
+    return {
+        **{key: item for key, item in table.items() if "backward" in str(key)},
+        aten.unbind.int: _unbind,
+        aten.index_put.default: _put_values,
+        aten.index_put_.default: _put_values_in_place,
+        aten.embedding_dense_backward.default: _compute_embedding_gradient,
+        aten.convolution_backward.default: _compute_convolution_gradients,
+        aten.max_pool2d_with_indices_backward.default: _compute_max_pool_gradient,
+    }
+
+
+def _unbind(tensor: Tensor, dim: int = 0) -> list[Tensor]:
+    return [tensor.select(dim, index) for index in range(tensor.shape[dim])]
+
+
+def _put_values(
+    tensor: Tensor, indices: Sequence[Tensor | None], values: Tensor, is_added: bool = False
+) -> Any:
+    """Rewrite the backward pass of tensor[index], where index is a mask or has integers."""
+    if not is_added or len(indices) != 1 or (index := indices[0]) is None:
+        return NotImplemented
+    if index.dtype == torch.bool:
+        rows = tensor.flatten(0, index.ndim - 1)
+        return _add_rows(rows, index.flatten().nonzero()[:, 0], values).view_as(tensor)
+    return _add_rows(tensor, index, values)
+
+
+def _put_values_in_place(tensor: Tensor, *arguments: Any) -> Any:
+    result = _put_values(tensor, *arguments)
+    return result if result is NotImplemented else tensor.copy_(result)
+
+
+def _add_rows(tensor: Tensor, indices: Tensor, values: Tensor) -> Tensor:
+    """Return tensor plus each row of values at its index. An index can occur repeatedly."""
+    rows = values.expand(*indices.shape, *tensor.shape[1:]).flatten(0, indices.ndim - 1)
+    indices = indices.long().reshape(indices.numel(), *[1] * (tensor.ndim - 1))
+    return tensor.scatter_add(0, indices.expand_as(rows), rows)
+
+
+def _compute_embedding_gradient(
+    gradient: Tensor, indices: Tensor, row_count: int, padding_index: int, is_scaled: bool
+) -> Any:
+    if is_scaled:
+        return NotImplemented
+    if padding_index >= 0:
+        gradient = gradient.masked_fill((indices == padding_index).unsqueeze(-1), 0)
+    return _add_rows(gradient.new_zeros(row_count, gradient.shape[-1]), indices, gradient)
+
+
+def _compute_convolution_gradients(
+    gradient: Tensor,
+    inputs: Tensor,
+    weight: Tensor,
+    bias_shape: Sequence[int] | None,
+    stride: Sequence[int],
+    padding: Sequence[int],
+    dilation: Sequence[int],
+    is_transposed: bool,
+    output_padding: Sequence[int],
+    group_count: int,
+    output_mask: Sequence[bool],
+) -> Any:
+    if is_transposed:
+        return NotImplemented
+    axes = range(inputs.ndim - 2)
+    # The input positions at the end of each axis that the stride leaves out.
+    remainders = [
+        (inputs.shape[2 + i] + 2 * padding[i] - dilation[i] * (weight.shape[2 + i] - 1) - 1)
+        % stride[i]
+        for i in axes
+    ]
+    input_gradient = torch.convolution(
+        gradient, weight, None, stride, padding, dilation, True, remainders, group_count
+    )
+    # The weight's gradient is a convolution in which rows and channels, and stride and dilation,
+    # change roles.
+    channels = torch.unflatten(inputs, 1, (group_count, -1)).transpose(0, 2).flatten(1, 2)
+    weight_gradient = torch.convolution(
+        *(channels, gradient.transpose(0, 1), None, dilation, padding, stride),
+        *(False, [0 for _ in axes], group_count),
+    ).transpose(0, 1)
+    for i in axes:
+        weight_gradient = weight_gradient.narrow(2 + i, 0, weight.shape[2 + i])
+    gradients = input_gradient, weight_gradient, gradient.sum([0, *(2 + i for i in axes)])
+    return tuple(item if mask else None for item, mask in zip(gradients, output_mask, strict=True))
+
+
+def _compute_max_pool_gradient(gradient: Tensor, inputs: Tensor, *arguments: Any) -> Tensor:
+    indices, zeros = arguments[-1], inputs.new_zeros(inputs.flatten(-2).shape)
+    return zeros.scatter_add(-1, indices.flatten(-2), gradient.flatten(-2)).view_as(inputs)
