@@ -6,6 +6,8 @@ import "net/url"
 type Model struct {
 	Group   uint64
 	Version uint64
+	// Head describes the result of GET /v1/groups/{id}/model.
+	Head Head
 	// ETag is a quoted strong validator of Body.
 	ETag string
 	// Location is the immutable URL of Body, if it has one.

@@ -34,6 +34,8 @@ type Manifest struct {
 	// Locales maps lowercase language tags, and "" for any other, to IDs of Groups, best first.
 	Locales     map[string][]uint64 `json:"locales"`
 	Withdrawals []Withdrawal        `json:"withdrawals"`
+	// LatestVersions has the highest published version of every group, also of one that is gone. Only a publisher reads it.
+	LatestVersions map[uint64]uint64 `json:"latest_versions"`
 }
 
 // PublishedGroup is the latest published model of a group.

@@ -862,6 +862,20 @@ components:
         version: {type: integer}
         groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
         spare_seed_count: {type: integer}
+        withdrawals: {type: array, items: {$ref: "#/components/schemas/Withdrawal"}}
+    Withdrawal:
+      type: object
+      description: A rollback has withdrawn the entries of a Head that sort bytewise above `after`, up to and including `last`
+      properties:
+        after: {type: string}
+        last: {type: string}
+    Head:
+      type: object
+      description: A served model other than the initial one. A group's model has these values in Acfl-Public-Entry, Acfl-Entry-Version and Acfl-Contribution-Version
+      properties:
+        entry: {type: string}
+        version: {type: integer}
+        contribution_version: {type: integer, description: "Unless 0, the model holds updates of min_publication_clients distinct clients from this version on"}
     Group:
       type: object
       properties:
@@ -873,6 +887,7 @@ components:
         first_held_epoch: {type: integer, description: The epoch in the receipt of the oldest of those}
         created_version: {type: integer}
         released_version: {type: integer, description: The version at which the served model last changed}
+        head: {$ref: "#/components/schemas/Head"}
         pinned: {type: boolean}
         support: {type: number, description: The decaying sum of balance weights}
         mean_staleness_s: {type: number}

@@ -10,6 +10,8 @@ type GroupList struct {
 	Version        uint64  `json:"version"`
 	Groups         []Group `json:"groups"`
 	SpareSeedCount int     `json:"spare_seed_count"`
+	// Withdrawals are those of the latest rollbacks.
+	Withdrawals []Withdrawal `json:"withdrawals,omitempty"`
 }
 
 // Group describes a live seed that serves clients.
@@ -27,6 +29,7 @@ type Group struct {
 	CreatedVersion  uint64 `json:"created_version"`
 	// ReleasedVersion is the version at which the served model last changed.
 	ReleasedVersion uint64 `json:"released_version"`
+	Head            Head   `json:"head,omitzero"`
 	Pinned          bool   `json:"pinned"`
 	GroupStatistics
 	GroupFleet

@@ -130,13 +130,29 @@ func (a *Admin) listEventPages(ctx context.Context, after uint64, querySuffix st
 
 // ExportModel returns the F32 model that clients of group, or of its successor, are served.
 func (a *Admin) ExportModel(ctx context.Context, group uint64) (api.Model, error) {
-	return a.downloadModel(ctx, fmt.Sprintf("/v1/groups/%d/model", group))
+	return a.downloadModel(ctx, fmt.Sprintf("/v1/groups/%d/model", group), nil)
+}
+
+// ExportTrainableTensors is ExportModel without the frozen tensors, in an encoding other than api.EncodingPacked.
+func (a *Admin) ExportTrainableTensors(ctx context.Context, group uint64, encoding api.Encoding) (api.Model, error) {
+	header := http.Header{api.HeaderEncoding: {string(encoding)}, api.HeaderFrozen: {api.FrozenOmit}}
+	return a.downloadModel(ctx, fmt.Sprintf("/v1/groups/%d/model", group), header)
+}
+
+// ExportReference returns the initial model's trainable tensors, in api.ReferenceCompact.
+func (a *Admin) ExportReference(ctx context.Context) ([]byte, error) {
+	return a.downloadBody(ctx, referenceBody.path)
+}
+
+// ExportFrozenTensors returns the frozen tensors that are not external.
+func (a *Admin) ExportFrozenTensors(ctx context.Context) ([]byte, error) {
+	return a.downloadBody(ctx, frozenBody.path+omitExternalQuery)
 }
 
 // ExportWorkingModel is ExportModel for the model that holds every applied update, released or not.
 // Only a task that was created with api.WithAudit has it.
 func (a *Admin) ExportWorkingModel(ctx context.Context, group uint64) (api.Model, error) {
-	return a.downloadModel(ctx, fmt.Sprintf("/v1/groups/%d/working-model", group))
+	return a.downloadModel(ctx, fmt.Sprintf("/v1/groups/%d/working-model", group), nil)
 }
 
 // ExportGraph returns the task's gradient graph.
@@ -239,10 +255,14 @@ func (a *Admin) sendJSONOnce(ctx context.Context, method, path string, value any
 	return a.sender.sendOnce(ctx, r, bytes.NewReader(body))
 }
 
-func (a *Admin) downloadModel(ctx context.Context, path string) (model api.Model, err error) {
+func (a *Admin) downloadModel(ctx context.Context, path string, header http.Header) (model api.Model, err error) {
 	r := a.newRequest(http.MethodGet, path, "")
+	r.header = header
 	r.readReply = func(reply *http.Response) (err error) {
-		model.ETag = reply.Header.Get("ETag")
+		model.ETag, model.Head.Entry = reply.Header.Get("ETag"), reply.Header.Get(api.HeaderPublicEntry)
+		// The initial model has neither header.
+		model.Head.Version, _ = parseNumericHeader(reply.Header, api.HeaderEntryVersion)
+		model.Head.ContributionVersion, _ = parseNumericHeader(reply.Header, api.HeaderContributionVersion)
 		if model.Group, model.Version, err = parseModelHeaders(reply.Header); err == nil {
 			model.Body, err = readBody(reply)
 		}

@@ -28,6 +28,8 @@ type immutableBody struct {
 	expand           func(reply []byte, schema *api.Task) ([]byte, error)
 }
 
+const omitExternalQuery = "?" + api.ExternalParameter + "=" + api.FrozenOmit
+
 var (
 	referenceBody = immutableBody{referenceFileName, taskPath + "/reference?form=compact", "&compression=" + api.CompressionPlanes, task.ExpandReference}
 	frozenBody    = immutableBody{fileName: frozenFileName, path: taskPath + "/frozen"}
@@ -41,7 +43,7 @@ func (c *Cluster) loadReference(ctx context.Context) error {
 	}
 	source := frozenBody
 	if slices.ContainsFunc(c.task.Load().Tensors, api.TensorSchema.IsExternal) {
-		source.path += "?" + api.ExternalParameter + "=" + api.FrozenOmit
+		source.path += omitExternalQuery
 	}
 	return c.loadImmutable(ctx, source, withParsedFile(func(file *tensor.File) (err error) {
 		c.reference.Frozen, err = selectFrozenTensors(file, c.task.Load().Tensors)

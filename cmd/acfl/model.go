@@ -69,7 +69,7 @@ If FILE is -, the model goes to standard output and the result to standard error
 	}, func(output io.Writer, result exportResult) {
 		fmt.Fprintf(output, "Wrote group %d at version %d to %s\n", result.Group, result.Version, result.File)
 	})
-	return newParentCommand("model", "Export a group's model", export)
+	return newParentCommand("model", "Export a group's model, or publish all to a static host", export, newModelPublishCommand())
 }
 
 func (call operatorCall) exportGraph(path string) error {

@@ -68,6 +68,9 @@ func ComputeWeight(balance float64) float64 { return math.Sqrt(balance) }
 
 func (u Update) isContributor() bool { return !u.IsExcluded && u.Norm >= minNorm }
 
+// HasFullWeight reports whether only its balance, its staleness and the clipping scale the update down.
+func (u Update) HasFullWeight() bool { return u.isContributor() && !u.IsMisaligned }
+
 // plannedUpdate contributes coefficient * normFactor * delta to a release.
 type plannedUpdate struct {
 	Update

@@ -142,6 +142,7 @@ func (s *State) EraseClient(client uint64) {
 	s.Reporters = slices.DeleteFunc(s.Reporters, func(reporter *Reporter) bool { return reporter.Client == client })
 	s.TrackedClients = slices.DeleteFunc(s.TrackedClients, func(tracked *TrackedClient) bool { return tracked.Client == client })
 	s.Metrics.EraseClient(client)
+	s.Contributors.EraseClient(client)
 	isErased := func(vote *Vote) bool { return vote.Client == client }
 	if s.Trial != nil {
 		s.Trial.Votes = slices.DeleteFunc(s.Trial.Votes, isErased)

@@ -70,7 +70,7 @@ func (x Result_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Verdict.Descriptor instead.
 func (Result_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // State is the release check of one group. Times are task time in seconds.
@@ -127,8 +127,10 @@ type State struct {
 	// The sum of the square roots of the balance weights in the group's support, over that support. 0 stands for 1.
 	WeightPerSupport float64       `protobuf:"fixed64,121,opt,name=weight_per_support,json=weightPerSupport,proto3" json:"weight_per_support,omitempty"`
 	Metrics          *metric.State `protobuf:"bytes,123,opt,name=metrics,proto3" json:"metrics,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent in a private task.
+	Contributors  *Contributors `protobuf:"bytes,140,opt,name=contributors,proto3" json:"contributors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -364,6 +366,100 @@ func (x *State) GetMetrics() *metric.State {
 	return nil
 }
 
+func (x *State) GetContributors() *Contributors {
+	if x != nil {
+		return x.Contributors
+	}
+	return nil
+}
+
+// Contributors gives the models of a group their contribution versions. See contributors.go.
+type Contributors struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest distinct clients, oldest first, and the version that applied the last update of each.
+	Clients  []uint32 `protobuf:"fixed32,1,rep,packed,name=clients,proto3" json:"clients,omitempty"`
+	Versions []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	// The contribution versions of the candidate, of its frozen copy in a trial, of the model that awaits approval, and of the head.
+	CandidateVersion uint64 `protobuf:"varint,3,opt,name=candidate_version,json=candidateVersion,proto3" json:"candidate_version,omitempty"`
+	FrozenVersion    uint64 `protobuf:"varint,4,opt,name=frozen_version,json=frozenVersion,proto3" json:"frozen_version,omitempty"`
+	PassedVersion    uint64 `protobuf:"varint,5,opt,name=passed_version,json=passedVersion,proto3" json:"passed_version,omitempty"`
+	HeadVersion      uint64 `protobuf:"varint,6,opt,name=head_version,json=headVersion,proto3" json:"head_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Contributors) Reset() {
+	*x = Contributors{}
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Contributors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Contributors) ProtoMessage() {}
+
+func (x *Contributors) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Contributors.ProtoReflect.Descriptor instead.
+func (*Contributors) Descriptor() ([]byte, []int) {
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Contributors) GetClients() []uint32 {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *Contributors) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *Contributors) GetCandidateVersion() uint64 {
+	if x != nil {
+		return x.CandidateVersion
+	}
+	return 0
+}
+
+func (x *Contributors) GetFrozenVersion() uint64 {
+	if x != nil {
+		return x.FrozenVersion
+	}
+	return 0
+}
+
+func (x *Contributors) GetPassedVersion() uint64 {
+	if x != nil {
+		return x.PassedVersion
+	}
+	return 0
+}
+
+func (x *Contributors) GetHeadVersion() uint64 {
+	if x != nil {
+		return x.HeadVersion
+	}
+	return 0
+}
+
 // TrackedClient shows whether a client's data changes between its updates.
 type TrackedClient struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -380,7 +476,7 @@ type TrackedClient struct {
 
 func (x *TrackedClient) Reset() {
 	*x = TrackedClient{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +488,7 @@ func (x *TrackedClient) String() string {
 func (*TrackedClient) ProtoMessage() {}
 
 func (x *TrackedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +501,7 @@ func (x *TrackedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackedClient.ProtoReflect.Descriptor instead.
 func (*TrackedClient) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TrackedClient) GetClient() uint64 {
@@ -455,7 +551,7 @@ type Reporter struct {
 
 func (x *Reporter) Reset() {
 	*x = Reporter{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +563,7 @@ func (x *Reporter) String() string {
 func (*Reporter) ProtoMessage() {}
 
 func (x *Reporter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +576,7 @@ func (x *Reporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
 func (*Reporter) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reporter) GetClient() uint64 {
@@ -524,7 +620,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +632,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +645,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lag) GetFirstVersion() uint64 {
@@ -613,7 +709,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +721,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +734,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Trial) GetVersion() uint64 {
@@ -699,7 +795,7 @@ type Gain struct {
 
 func (x *Gain) Reset() {
 	*x = Gain{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +807,7 @@ func (x *Gain) String() string {
 func (*Gain) ProtoMessage() {}
 
 func (x *Gain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +820,7 @@ func (x *Gain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gain.ProtoReflect.Descriptor instead.
 func (*Gain) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Gain) GetRunnerUp() uint64 {
@@ -782,7 +878,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +890,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +903,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Vote) GetClient() uint64 {
@@ -885,7 +981,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +993,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1006,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Result) GetVerdict() Result_Verdict {
@@ -988,8 +1084,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\xdc\n" +
-	"\n" +
+	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\x9b\v\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1024,9 +1119,17 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x0ftracked_clients\x180 \x03(\v2\x19.acfl.check.TrackedClientR\x0etrackedClients\x121\n" +
 	"\bprogress\x18x \x01(\v2\x15.acfl.pacing.ProgressR\bprogress\x12,\n" +
 	"\x12weight_per_support\x18y \x01(\x01R\x10weightPerSupport\x12,\n" +
-	"\ametrics\x18{ \x01(\v2\x12.acfl.metric.StateR\ametricsB\x0e\n" +
+	"\ametrics\x18{ \x01(\v2\x12.acfl.metric.StateR\ametrics\x12=\n" +
+	"\fcontributors\x18\x8c\x01 \x01(\v2\x18.acfl.check.ContributorsR\fcontributorsB\x0e\n" +
 	"\f_reported_atB\x13\n" +
-	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100J\x04\bz\x10{\"\xb7\x01\n" +
+	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100J\x04\bz\x10{\"\xe2\x01\n" +
+	"\fContributors\x12\x18\n" +
+	"\aclients\x18\x01 \x03(\aR\aclients\x12\x1a\n" +
+	"\bversions\x18\x02 \x03(\x04R\bversions\x12+\n" +
+	"\x11candidate_version\x18\x03 \x01(\x04R\x10candidateVersion\x12%\n" +
+	"\x0efrozen_version\x18\x04 \x01(\x04R\rfrozenVersion\x12%\n" +
+	"\x0epassed_version\x18\x05 \x01(\x04R\rpassedVersion\x12!\n" +
+	"\fhead_version\x18\x06 \x01(\x04R\vheadVersion\"\xb7\x01\n" +
 	"\rTrackedClient\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12%\n" +
 	"\x0esignature_norm\x18\x02 \x01(\x02R\rsignatureNorm\x12'\n" +
@@ -1104,39 +1207,41 @@ func file_internal_learn_check_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_learn_check_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_learn_check_state_proto_goTypes = []any{
 	(Result_Verdict)(0),        // 0: acfl.check.Result.Verdict
 	(*State)(nil),              // 1: acfl.check.State
-	(*TrackedClient)(nil),      // 2: acfl.check.TrackedClient
-	(*Reporter)(nil),           // 3: acfl.check.Reporter
-	(*Lag)(nil),                // 4: acfl.check.Lag
-	(*Trial)(nil),              // 5: acfl.check.Trial
-	(*Gain)(nil),               // 6: acfl.check.Gain
-	(*Vote)(nil),               // 7: acfl.check.Vote
-	(*Result)(nil),             // 8: acfl.check.Result
-	(*optimizer.Snapshot)(nil), // 9: acfl.optimizer.Snapshot
-	(*pacing.Progress)(nil),    // 10: acfl.pacing.Progress
-	(*metric.State)(nil),       // 11: acfl.metric.State
+	(*Contributors)(nil),       // 2: acfl.check.Contributors
+	(*TrackedClient)(nil),      // 3: acfl.check.TrackedClient
+	(*Reporter)(nil),           // 4: acfl.check.Reporter
+	(*Lag)(nil),                // 5: acfl.check.Lag
+	(*Trial)(nil),              // 6: acfl.check.Trial
+	(*Gain)(nil),               // 7: acfl.check.Gain
+	(*Vote)(nil),               // 8: acfl.check.Vote
+	(*Result)(nil),             // 9: acfl.check.Result
+	(*optimizer.Snapshot)(nil), // 10: acfl.optimizer.Snapshot
+	(*pacing.Progress)(nil),    // 11: acfl.pacing.Progress
+	(*metric.State)(nil),       // 12: acfl.metric.State
 }
 var file_internal_learn_check_state_proto_depIdxs = []int32{
-	4,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
-	9,  // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
-	5,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
-	8,  // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
-	3,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
-	6,  // 5: acfl.check.State.gain:type_name -> acfl.check.Gain
-	2,  // 6: acfl.check.State.tracked_clients:type_name -> acfl.check.TrackedClient
-	10, // 7: acfl.check.State.progress:type_name -> acfl.pacing.Progress
-	11, // 8: acfl.check.State.metrics:type_name -> acfl.metric.State
-	7,  // 9: acfl.check.Trial.votes:type_name -> acfl.check.Vote
-	7,  // 10: acfl.check.Gain.votes:type_name -> acfl.check.Vote
-	0,  // 11: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
+	10, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
+	6,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
+	9,  // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
+	4,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
+	7,  // 5: acfl.check.State.gain:type_name -> acfl.check.Gain
+	3,  // 6: acfl.check.State.tracked_clients:type_name -> acfl.check.TrackedClient
+	11, // 7: acfl.check.State.progress:type_name -> acfl.pacing.Progress
+	12, // 8: acfl.check.State.metrics:type_name -> acfl.metric.State
+	2,  // 9: acfl.check.State.contributors:type_name -> acfl.check.Contributors
+	8,  // 10: acfl.check.Trial.votes:type_name -> acfl.check.Vote
+	8,  // 11: acfl.check.Gain.votes:type_name -> acfl.check.Vote
+	0,  // 12: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_check_state_proto_init() }
@@ -1145,14 +1250,14 @@ func file_internal_learn_check_state_proto_init() {
 		return
 	}
 	file_internal_learn_check_state_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_learn_check_state_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_learn_check_state_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_check_state_proto_rawDesc), len(file_internal_learn_check_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

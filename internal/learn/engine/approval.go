@@ -44,8 +44,9 @@ func (e *Editor) controlReleases(ctx context.Context, operation api.Operation) (
 // approveModel serves the last model that passed while the group was paused, or the candidate if isForced. It reports whether there was one.
 func (e *Editor) approveModel(ctx context.Context, id uint64, group *Group, isForced bool) (bool, error) {
 	model, state := group.Vectors[passedModel], group.Check
+	contributionVersion := state.Contributors.GetPassedVersion()
 	if isForced = isForced && state.Lag != nil; isForced {
-		model = group.Vectors[CandidateModel]
+		model, contributionVersion = group.Vectors[CandidateModel], state.Contributors.GetCandidateVersion()
 	}
 	if model == nil {
 		return false, nil
@@ -54,7 +55,7 @@ func (e *Editor) approveModel(ctx context.Context, id uint64, group *Group, isFo
 	if group.closeTrial(); group.ReleasedVersion < e.state.Version {
 		group.addPeriodicCheckpoint(group.newCheckpoint(e.state.Version-1, e.state.TaskTime, nil))
 	}
-	if err := e.newPublisher(id).publishModel(ctx, group, model); err != nil {
+	if err := e.newPublisher(id).publishModel(ctx, group, model, contributionVersion); err != nil {
 		return false, err
 	}
 	if lag := state.Lag; isForced {

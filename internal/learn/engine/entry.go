@@ -30,8 +30,8 @@ func (e *Editor) newPublisher(id uint64) publisher {
 	return publisher{&e.state, e.state.Pool.GetSeed(id), entryID, e.state.TaskTime}
 }
 
-// publishModel makes model the head of group, as a new entry.
-func (p publisher) publishModel(ctx context.Context, group *Group, model Vector) error {
+// publishModel makes model the head of group, as a new entry. check.Contributors defines contributionVersion.
+func (p publisher) publishModel(ctx context.Context, group *Group, model Vector, contributionVersion uint64) error {
 	coverage, err := p.computeCoverage(ctx, model)
 	if err != nil {
 		return err
@@ -44,6 +44,9 @@ func (p publisher) publishModel(ctx context.Context, group *Group, model Vector)
 	entry := &registry.Entry{ID: p.id, Model: model, Coverage: coverage, Mass: p.seed.GetReleasedMass(), IsChecked: isChecked}
 	group.setHead(entry, p.id.Version, p.taskTime)
 	group.addFormerEntries(former)
+	if contributors := group.Check.Contributors; contributors != nil {
+		contributors.HeadVersion = contributionVersion
+	}
 	return nil
 }
 
@@ -72,7 +75,9 @@ func (g *Group) setHead(entry *registry.Entry, version uint64, taskTime float64)
 	if lag := g.Check.Lag; lag != nil && lag.FirstVersion < version {
 		g.Check.LaggingSnapshots = g.addSnapshot(g.getLaggingHistory(), version, taskTime)
 	}
-	g.Head, g.ReleasedVersion = entry, version
+	if g.Head, g.ReleasedVersion = entry, version; g.Check.Contributors != nil {
+		g.Check.Contributors.HeadVersion = 0
+	}
 	delete(g.Vectors, passedModel)
 }
 

@@ -153,6 +153,9 @@ func (s *State) recoverGroup(seed *grouping.Seed, group *Group, isLost func(Vect
 		recovery.RemovedUpdateCount = state.Aggregator.EmptyBuffer()
 		group.deleteVectors(UnitBuffer)
 	}
+	if hasLost(UnitCandidate) || hasLost(UnitBuffer) {
+		group.Check.Contributors.DropUpdates()
+	}
 	if hasLost(UnitWorkingModel) {
 		group.Vectors[ReleasedSum] = group.Vectors[CandidateModel]
 	}

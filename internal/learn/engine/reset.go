@@ -18,6 +18,7 @@ func (g *Group) resetCandidate(seed *grouping.Seed, version uint64) {
 	delete(g.Vectors, statisticsSum)
 	g.Check.CandidateVersion, g.Check.ResetVersion = version, version
 	g.countDroppedUpdates()
+	g.Check.Contributors.DropUpdates()
 	if g.Vectors[CandidateModel] = g.Vectors[passedModel]; g.Vectors[passedModel] == nil {
 		g.Vectors[CandidateModel], g.Check.Lag = g.Head.Model, nil
 	}

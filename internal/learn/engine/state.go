@@ -106,7 +106,7 @@ func (g *Group) clone() *Group {
 
 // ListGroups describes the live groups. The driver counts the applied updates.
 func (s *State) ListGroups(getAppliedCount func(group uint64) uint64) api.GroupList {
-	list := api.GroupList{Version: s.Version, SpareSeedCount: len(s.Pool.ListSeeds()) - len(s.Groups)}
+	list := api.GroupList{Version: s.Version, SpareSeedCount: len(s.Pool.ListSeeds()) - len(s.Groups), Withdrawals: s.listWithdrawals()}
 	for _, seed := range s.Pool.ListGroups() {
 		group := s.Groups[seed.ID]
 		checkpoints := make([]api.Checkpoint, len(group.Checkpoints))
@@ -121,6 +121,7 @@ func (s *State) ListGroups(getAppliedCount func(group uint64) uint64) api.GroupL
 			AppliedUpdateCount: getAppliedCount(seed.ID),
 			CreatedVersion:     group.CreatedVersion,
 			ReleasedVersion:    group.ReleasedVersion,
+			Head:               s.DescribeHead(seed.ID),
 			Pinned:             seed.Pinned,
 			GroupStatistics:    seed.Summarize(s.TaskTime),
 			Release:            s.DescribeRelease(seed.ID),

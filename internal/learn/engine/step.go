@@ -29,6 +29,7 @@ func (e *Epoch) StepSeed(ctx context.Context, id uint64, sums Sums) (*grouping.S
 	if err := e.stepStatistics(ctx, seed, group, sums, isAdopted); err != nil {
 		return nil, nil, err
 	}
+	e.recordContributors(seed, group)
 	e.stepTrunk(ctx, seed, group)
 	return seed, group, e.stepCheck(ctx, seed, group)
 }

@@ -167,7 +167,7 @@ func (p publisher) submitCandidate(ctx context.Context, g *Group) error {
 	case !isChecked && (g.Check.Trial == nil || g.Check.CandidateVersion == version):
 		g.closeTrial()
 		g.Check.HeldCount, g.Check.ResetCount = 0, 0
-		if err := p.passModel(ctx, g, g.Vectors[CandidateModel]); err != nil {
+		if err := p.passModel(ctx, g, g.Vectors[CandidateModel], g.Check.Contributors.GetCandidateVersion()); err != nil {
 			return err
 		}
 		if !g.Check.Paused {
@@ -182,6 +182,9 @@ func (p publisher) submitCandidate(ctx context.Context, g *Group) error {
 		}
 		g.Check.Trial = &check.Trial{Version: version, StartedAt: taskTime, Mass: candidateMass, UpdateCount: g.Check.Lag.UnservedUpdateCount}
 		g.Vectors[frozenModel] = g.Vectors[CandidateModel]
+		if contributors := g.Check.Contributors; contributors != nil {
+			contributors.FrozenVersion = contributors.CandidateVersion
+		}
 	}
 	return nil
 }
@@ -206,7 +209,7 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 				return err
 			}
 		}
-		if err := e.newPublisher(seed).passModel(ctx, group, model); err != nil {
+		if err := e.newPublisher(seed).passModel(ctx, group, model, state.Contributors.GetFrozenVersion()); err != nil {
 			return err
 		}
 		if !state.Paused {
@@ -234,12 +237,14 @@ func (e *Epoch) applyResult(ctx context.Context, seed *grouping.Seed, group *Gro
 }
 
 // passModel publishes model, or keeps it for an operator's approval if the group is paused.
-func (p publisher) passModel(ctx context.Context, group *Group, model Vector) error {
+func (p publisher) passModel(ctx context.Context, group *Group, model Vector, contributionVersion uint64) error {
 	if group.Check.Paused {
-		group.Vectors[passedModel] = model
+		if group.Vectors[passedModel] = model; group.Check.Contributors != nil {
+			group.Check.Contributors.PassedVersion = contributionVersion
+		}
 		return nil
 	}
-	return p.publishModel(ctx, group, model)
+	return p.publishModel(ctx, group, model, contributionVersion)
 }
 
 // DescribeRelease returns the release check of the live group id, as operators see it.

@@ -41,6 +41,8 @@ type Config struct {
 	ClipMultiple float64 `toml:"clip_multiple" json:"clip_multiple"`
 	// MinReleaseClients is the number of distinct contributors after which the candidate model advances.
 	MinReleaseClients int `toml:"min_release_clients" json:"min_release_clients"`
+	// MinPublicationClients is the number of further distinct contributors after which a group's model is published again.
+	MinPublicationClients int `toml:"min_publication_clients" json:"min_publication_clients"`
 }
 
 // DefaultConfig returns the one configuration that docs/algorithm.md reports results for.
@@ -60,6 +62,7 @@ func DefaultConfig() Config {
 		StepDamping:            1.5,
 		ClipMultiple:           3,
 		MinReleaseClients:      5,
+		MinPublicationClients:  100,
 	}
 }
 
@@ -89,6 +92,7 @@ func (c Config) Validate() error {
 		{"step_damping", c.StepDamping, 0.01, 1e6},
 		{"clip_multiple", c.ClipMultiple, 1, 1e6},
 		{"min_release_clients", float64(c.MinReleaseClients), 1, 1000},
+		{"min_publication_clients", float64(c.MinPublicationClients), 1, 1000},
 	}
 	for _, r := range ranges {
 		if !(r.value >= r.low && r.value <= r.high) {

@@ -54,10 +54,14 @@ func (t *Task) AddFrozenTensors(body []byte) ([][]byte, error) {
 
 // addValues adds the tensor to a model that is served as modelDType.
 func (t trainableTensor) addValues(builder *tensor.Builder, values []float32, modelDType tensor.DType) {
-	dtype := tensor.SelectModelDType(modelDType, t.shape)
-	if t.isStatistic {
+	builder.AddFloats(t.name, t.shape, values, SelectServedDType(modelDType, t.shape, t.isStatistic))
+}
+
+// SelectServedDType returns the element type of a trainable tensor in a model that is served as modelDType.
+func SelectServedDType(modelDType tensor.DType, shape []int, isStatistic bool) tensor.DType {
+	if isStatistic {
 		// The engine adds a client's delta to the exact value to recover the client's own.
-		dtype = tensor.F32
+		return tensor.F32
 	}
-	builder.AddFloats(t.name, t.shape, values, dtype)
+	return tensor.SelectModelDType(modelDType, shape)
 }

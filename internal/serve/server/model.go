@@ -167,6 +167,11 @@ func (s *Server) serveGroupModel(e *exchange, getModel func(group uint64) (api.M
 		e.writeRedirect(http.StatusPermanentRedirect, path.Join("/v1/groups", strconv.FormatUint(model.Group, 10), path.Base(e.request.URL.Path)))
 		return nil
 	}
+	if head := model.Head; head.Entry != "" {
+		e.Header().Set(api.HeaderPublicEntry, head.Entry)
+		e.setIntegerHeader(api.HeaderEntryVersion, head.Version)
+		e.setIntegerHeader(api.HeaderContributionVersion, head.ContributionVersion)
+	}
 	e.Header().Set("Vary", api.HeaderEncoding+", "+api.HeaderFrozen)
 	return s.serveModel(e, model, hasFrozen, mutableCacheControl)
 }

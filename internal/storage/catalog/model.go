@@ -22,7 +22,7 @@ const minSavedBytes = 16 << 10
 // GetServedModel returns the trainable tensors that clients of group, a group of state, receive.
 func (s *Store) GetServedModel(ctx context.Context, state *State, group *ledgerpb.Seed, encoding api.Encoding) (api.Model, error) {
 	model, err := s.getServedBody(ctx, state, newModelSource(state, state.Groups[group.Id].Head.Model, encoding))
-	model.Group, model.Version = group.Id, state.GetVersion()
+	model.Group, model.Version, model.Head = group.Id, state.GetVersion(), state.DescribeHead(group.Id)
 	return model, err
 }
 

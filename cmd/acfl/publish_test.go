@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/tools/publish"
+)
+
+func TestPublishedModelsReachDeviceWithoutToken(t *testing.T) {
+	t.Parallel()
+	c, directory := startTestCluster(t, 1, nil), filepath.Join(t.TempDir(), "site")
+	host := httptest.NewServer(http.FileServer(http.Dir(directory)))
+	defer host.Close()
+	options := client.SelectOptions{BaseURL: host.URL, StateDirectory: t.TempDir()}
+	selectWeight := func() float32 {
+		return require.Value(client.SelectModel(t.Context(), options, func(model *client.Model) (float64, error) {
+			return 100 - 10*float64(model.Parameters["weight"][0]), nil
+		})).Parameters["weight"][0]
+	}
+	var group uint64
+	contributeUpdates := func(firstIndex, count int) {
+		for index := range count {
+			_, receipt := c.contributeUpdate(0, fmt.Sprint("device-", firstIndex+index))
+			group = receipt.Group
+		}
+		c.requireOutput("Published version", "epoch", "flush")
+	}
+	expectUpdatedCount := func(expected int) {
+		t.Helper()
+		result := queryCluster[publish.Result](c, "model", "publish", directory)
+		require.True(t, len(result.UpdatedGroups) == expected, "the result is %+v, expected %d updated groups", result, expected)
+	}
+	c.requireFailure(`no task "default"`, "model", "publish", directory)
+	c.requireFailure("expected f32, f16, bf16 or i8", "model", "publish", directory, "--encoding", "packed")
+	c.createTask()
+	c.requireOutput("An operator set", "settings", "set", "grouping.min_publication_clients=6")
+	contributeUpdates(0, 4)
+	c.requireOutput("1 groups await", "model", "publish", directory)
+	require.True(t, selectWeight() == 0, "the model of 4 clients is public")
+	contributeUpdates(4, 4)
+	expectUpdatedCount(1)
+	firstWeight := selectWeight()
+	contributeUpdates(8, 4)
+	expectUpdatedCount(0)
+	require.True(t, firstWeight > 0 && selectWeight() == firstWeight, "the weight is %v, and was %v", selectWeight(), firstWeight)
+
+	groups := queryCluster[api.GroupList](c, "groups").Groups
+	checkpoint := groups[slices.IndexFunc(groups, func(listed api.Group) bool { return listed.ID == group })].Checkpoints[0]
+	ctx, cancel := context.WithCancel(t.Context())
+	watcher, watchResult := newRootCommand(), make(chan error)
+	watcher.SetArgs([]string{"model", "publish", directory, "--watch", "--interval", "20ms", "--operator-dir", c.GetOperatorDirectory()})
+	watcher.SetOut(io.Discard)
+	watcher.SetErr(t.Output())
+	go func() { watchResult <- watcher.ExecuteContext(ctx) }()
+	contributeUpdates(12, 4)
+	require.WaitUntil(t, testTimeout, "the device has the next model", func() bool { return selectWeight() > firstWeight })
+	c.requireFailure("another publisher", "model", "publish", directory)
+	c.requireOutput("rollback", "group", "rollback", group, "--to-version", checkpoint.Version)
+	require.WaitUntil(t, testTimeout, "the device has dropped the withdrawn model", func() bool { return selectWeight() < firstWeight })
+	cancel()
+	require.NoError(t, <-watchResult)
+	require.NoError(t, c.Kill(1))
+	require.True(t, selectWeight() < firstWeight, "the device has another model while the cluster is down")
+}
+
+func TestPublishedDirectoryContinuesAfterRestoreButNotAfterRecreation(t *testing.T) {
+	t.Parallel()
+	c, directory, backupFile := startTestCluster(t, 1, nil), t.TempDir(), filepath.Join(t.TempDir(), "backup")
+	modelFile := writeTestFile(t, filepath.Join(t.TempDir(), "model"), encodeTensors(newWeight(1), newBias(2)))
+	c.requireOutput("Task", "task", "create", modelFile, "--frozen", "bias", "--task", "emoji")
+	c.requireOutput("Manifest", "model", "publish", directory, "--task", "emoji")
+	var manifest api.Manifest
+	require.NoError(t, json.Unmarshal(readTestFile(t, directory, api.ManifestFileName), &manifest))
+	frozen := require.Value(os.Stat(filepath.Join(directory, api.ModelDirectoryName, manifest.Frozen.GetName())))
+	require.True(t, frozen.Mode().Perm() == 0o644, "a published file has the mode %v", frozen.Mode())
+
+	c.requireOutput("Wrote", "backup", backupFile, "--task", "emoji")
+	c.requireOutput("deleted", "task", "delete", "emoji", "--yes")
+	c.requireOutput("restore", "restore", backupFile, "--task", "emoji")
+	c.requireOutput("Manifest", "model", "publish", directory, "--task", "emoji")
+	c.requireOutput("deleted", "task", "delete", "emoji", "--yes")
+	c.requireOutput("Task", "task", "create", modelFile, "--frozen", "bias", "--task", "emoji")
+	c.requireFailure("publish to another directory", "model", "publish", directory, "--task", "emoji", "--watch")
+}

@@ -1,0 +1,313 @@
+// Package publish writes a task's models to a directory that any static host can serve.
+//
+// The manifest is the only state, so a publisher can stop at any point and another can continue. These invariants hold:
+//
+//   - Every file that a manifest names is durable before it, and stays for Options.Retention after it.
+//   - Each manifest has a higher sequence than all before it.
+//   - A group's model holds updates of min_publication_clients distinct clients that the group applied after it released
+//     all its previously published models. A private task is exempt, and so is the replacement of a withdrawn model.
+//   - No manifest has a withdrawn model, or forgets a withdrawal.
+package publish
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/learn/task"
+	"github.com/acfl/acfl/internal/learn/tensor"
+)
+
+// Source is the part of client.Admin that a Publisher calls.
+type Source interface {
+	GetTask(ctx context.Context) (api.Task, error)
+	ListGroups(ctx context.Context) (api.GroupList, error)
+	GetGroupHistory(ctx context.Context, group uint64) (api.GroupHistory, error)
+	ExportTrainableTensors(ctx context.Context, group uint64, encoding api.Encoding) (api.Model, error)
+	ExportReference(ctx context.Context) ([]byte, error)
+	ExportFrozenTensors(ctx context.Context) ([]byte, error)
+}
+
+// Options configure a Publisher.
+type Options struct {
+	Directory string
+	// Encoding is any but api.EncodingPacked.
+	Encoding api.Encoding
+	// Retention is the time for which a file stays after its last manifest.
+	Retention time.Duration
+}
+
+// ErrOtherTask is wrapped by the error of a directory whose manifest does not continue in the source's task.
+var ErrOtherTask = errors.New("publish to another directory, or delete its " + api.ManifestFileName + " to replace the models on all devices")
+
+// Publisher is the only writer of a directory.
+type Publisher struct {
+	source    Source
+	options   Options
+	directory *directory
+}
+
+// Open locks options.Directory until Close, and creates it if it is absent.
+func Open(source Source, options Options) (*Publisher, error) {
+	if _, err := tensor.GetDType(options.Encoding); err != nil || options.Encoding == api.EncodingPacked {
+		return nil, fmt.Errorf("the encoding is %q, expected f32, f16, bf16 or i8", options.Encoding)
+	}
+	directory, err := openDirectory(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	return &Publisher{source, options, directory}, nil
+}
+
+// Close releases the directory.
+func (p *Publisher) Close() error { return p.directory.lock.Close() }
+
+// Result describes the directory after Publish.
+type Result struct {
+	Sequence uint64 `json:"sequence"`
+	// IsChanged is set if the call wrote a manifest.
+	IsChanged  bool `json:"changed"`
+	GroupCount int  `json:"group_count"`
+	// UpdatedGroups have a new model. WithheldGroups serve a model that too few further clients have contributed to.
+	UpdatedGroups  []uint64 `json:"updated_groups"`
+	WithheldGroups []uint64 `json:"withheld_groups"`
+}
+
+// pass is one call of Publish.
+type pass struct {
+	*Publisher
+	task           api.Task
+	live           []api.Group
+	previous, next api.Manifest
+	result         Result
+}
+
+// Publish brings the directory up to date. Unless replacesModels is set, a published model changes only after a rollback.
+// If only some groups fail, it publishes the others, and returns its result together with the error.
+func (p *Publisher) Publish(ctx context.Context, replacesModels bool) (Result, error) {
+	if err := p.directory.deleteUnusedFiles(p.options.Retention); err != nil {
+		return Result{}, err
+	}
+	result, err := p.runPass(ctx, replacesModels)
+	return result, errors.Join(err, p.directory.deleteUnusedFiles(p.options.Retention))
+}
+
+func (p *Publisher) runPass(ctx context.Context, replacesModels bool) (Result, error) {
+	s := pass{Publisher: p, result: Result{UpdatedGroups: []uint64{}, WithheldGroups: []uint64{}}}
+	var err error
+	if s.previous, err = p.directory.readManifest(); err != nil {
+		return Result{}, err
+	}
+	if err := s.beginManifest(ctx); err != nil {
+		return Result{}, err
+	}
+	var groupErrors []error
+	for _, group := range s.live {
+		if err := s.publishGroup(ctx, group, replacesModels); err != nil {
+			groupErrors = append(groupErrors, fmt.Errorf("group %d: %w", group.ID, err))
+			if client.HasCode(err, api.CodeTaskNotFound) || ctx.Err() != nil {
+				return Result{}, err
+			}
+		}
+	}
+	if err := s.followSuccessors(ctx); err != nil {
+		return Result{}, err
+	}
+	if err := s.commitManifest(ctx, replacesModels); err != nil {
+		return Result{}, err
+	}
+	for _, file := range s.next.ListFiles() {
+		if !p.directory.hasFile(file) {
+			groupErrors = append(groupErrors, fmt.Errorf("%s is missing or truncated, so its devices get errors until it is replaced", p.directory.getPath(file)))
+		}
+	}
+	return s.result, errors.Join(groupErrors...)
+}
+
+// beginManifest makes s.next a copy of s.previous with the files of the task, and all withdrawals.
+func (s *pass) beginManifest(ctx context.Context) (err error) {
+	if s.task, err = s.source.GetTask(ctx); err != nil {
+		return err
+	}
+	list, err := s.source.ListGroups(ctx)
+	if err != nil {
+		return err
+	}
+	if s.previous.TaskID != "" && s.previous.TaskID != s.task.TaskID {
+		return fmt.Errorf("%s has the models of task %s, not of %s; %w", s.options.Directory, s.previous.TaskID, s.task.TaskID, ErrOtherTask)
+	}
+	// A restore continues from a higher version. The default task of a new cluster does not, and can have the same ID.
+	for _, version := range s.previous.LatestVersions {
+		if version > list.Version {
+			return fmt.Errorf("%s has a model of version %d, but the task is at %d; %w", s.options.Directory, version, list.Version, ErrOtherTask)
+		}
+	}
+	s.live, s.next = list.Groups, api.Manifest{
+		FormatVersion: api.ManifestFormatVersion, TaskID: s.task.TaskID, Sequence: s.previous.Sequence, Tensors: s.task.Tensors,
+		Initial: s.previous.Initial, Frozen: s.previous.Frozen, Groups: append([]api.PublishedGroup{}, s.previous.Groups...),
+		Locales: s.previous.Locales, Withdrawals: append([]api.Withdrawal{}, s.previous.Withdrawals...),
+		LatestVersions: map[uint64]uint64{},
+	}
+	maps.Copy(s.next.LatestVersions, s.previous.LatestVersions)
+	// The cluster forgets old rollbacks, and in a restore those since the backup.
+	for _, withdrawal := range list.Withdrawals {
+		if !slices.Contains(s.next.Withdrawals, withdrawal) {
+			s.next.Withdrawals = append(s.next.Withdrawals, withdrawal)
+		}
+	}
+	s.next.Groups = slices.DeleteFunc(s.next.Groups, func(group api.PublishedGroup) bool { return s.isWithdrawn(group.Entry) })
+	return s.publishTaskFiles(ctx)
+}
+
+func (s *pass) isWithdrawn(entry string) bool { return api.IsWithdrawn(entry, s.next.Withdrawals) }
+
+func (s *pass) publishTaskFiles(ctx context.Context) error {
+	if !s.directory.hasFile(s.next.Initial) {
+		body, err := s.encodeInitialModel(ctx)
+		if err == nil {
+			s.next.Initial, err = s.directory.writeFile(body)
+		}
+		if err != nil {
+			return fmt.Errorf("the initial model: %w", err)
+		}
+	}
+	if !slices.ContainsFunc(s.task.Tensors, api.TensorSchema.IsServedFrozen) || s.next.Frozen != nil && s.directory.hasFile(*s.next.Frozen) {
+		return nil
+	}
+	body, err := s.source.ExportFrozenTensors(ctx)
+	if err == nil {
+		s.next.Frozen = &api.File{}
+		*s.next.Frozen, err = s.directory.writeFile(body)
+	}
+	if err != nil {
+		return fmt.Errorf("the frozen tensors: %w", err)
+	}
+	return nil
+}
+
+func (s *pass) encodeInitialModel(ctx context.Context) ([]byte, error) {
+	reference, err := s.source.ExportReference(ctx)
+	if err != nil {
+		return nil, err
+	}
+	parameters, err := client.DecodeParameters(s.task, reference)
+	if err != nil {
+		return nil, err
+	}
+	dtype, _ := tensor.GetDType(s.options.Encoding) // Open has validated it.
+	var builder tensor.Builder
+	for _, t := range s.task.Tensors {
+		if t.Trainable {
+			builder.AddFloats(t.Name, t.Shape, parameters[t.Name], task.SelectServedDType(dtype, t.Shape, t.Statistic != ""))
+		}
+	}
+	return builder.Encode(), nil
+}
+
+// mayPublish is the privacy rule for head, the served model of the group id.
+func (s *pass) mayPublish(id uint64, head api.Head) bool {
+	switch published := s.previous.FindGroup(id); {
+	case head.Entry == "" || s.isWithdrawn(head.Entry):
+		return false
+	case published != nil && s.isWithdrawn(published.Entry):
+		return true
+	case s.task.Privacy != nil:
+		return head.Version > s.previous.LatestVersions[id]
+	}
+	return head.ContributionVersion > s.previous.LatestVersions[id]
+}
+
+func (s *pass) publishGroup(ctx context.Context, group api.Group, replacesModels bool) error {
+	if !s.mayPublish(group.ID, group.Head) {
+		if group.Head.Version > s.previous.LatestVersions[group.ID] {
+			s.result.WithheldGroups = append(s.result.WithheldGroups, group.ID)
+		}
+		return nil
+	}
+	if s.next.FindGroup(group.ID) != nil && !replacesModels {
+		return nil
+	}
+	// The group can have released another model, or have been merged, since it was listed.
+	model, err := s.source.ExportTrainableTensors(ctx, group.ID, s.options.Encoding)
+	if err != nil || model.Group != group.ID || !s.mayPublish(group.ID, model.Head) {
+		return err
+	}
+	file, err := s.directory.writeFile(model.Body)
+	if err != nil {
+		return err
+	}
+	s.next.Groups = slices.DeleteFunc(s.next.Groups, func(other api.PublishedGroup) bool { return other.ID == group.ID })
+	s.next.Groups = append(s.next.Groups, api.PublishedGroup{ID: group.ID, Version: model.Head.Version, Entry: model.Head.Entry, Model: file})
+	s.next.LatestVersions[group.ID] = max(s.next.LatestVersions[group.ID], model.Head.Version)
+	s.result.UpdatedGroups = append(s.result.UpdatedGroups, group.ID)
+	return nil
+}
+
+// followSuccessors keeps the model of a group that is gone until its successor has a later one, which can have learned
+// from the same clients. It drops a group that a restore has discarded.
+func (s *pass) followSuccessors(ctx context.Context) error {
+	s.next.Successors = map[uint64]uint64{}
+	for id := range s.next.LatestVersions {
+		if s.isLive(id) {
+			continue
+		}
+		successor, err := s.findSuccessor(ctx, id)
+		if err != nil {
+			return err
+		}
+		if successor != 0 {
+			s.next.Successors[id] = successor
+		}
+	}
+	published := api.Manifest{Groups: slices.Clone(s.next.Groups)}
+	s.next.Groups = slices.DeleteFunc(s.next.Groups, func(group api.PublishedGroup) bool {
+		successor := s.next.Successors[group.ID]
+		return !s.isLive(group.ID) && (successor == 0 || cmp.Or(published.FindGroup(successor), &group).Version > group.Version)
+	})
+	slices.SortFunc(s.next.Groups, func(a, b api.PublishedGroup) int { return cmp.Compare(a.ID, b.ID) })
+	return nil
+}
+
+func (s *pass) isLive(id uint64) bool {
+	return slices.ContainsFunc(s.live, func(group api.Group) bool { return group.ID == id })
+}
+
+// findSuccessor returns the group that has the clients of the group id, which is gone, or 0 if the cluster does not know id.
+func (s *pass) findSuccessor(ctx context.Context, id uint64) (uint64, error) {
+	// While the group is still published, it follows a rollback of its merge.
+	if known := s.previous.Successors[id]; s.isLive(known) && s.next.FindGroup(id) == nil {
+		return known, nil
+	}
+	history, err := s.source.GetGroupHistory(ctx, id)
+	if client.HasCode(err, api.CodeGroupNotFound) {
+		return 0, nil
+	}
+	return cmp.Or(history.RestoredAs.ID, history.Successor.ID), err
+}
+
+// commitManifest does not write a manifest that only reorders the locales' groups, unless updatesLocales is set.
+func (s *pass) commitManifest(ctx context.Context, updatesLocales bool) error {
+	if updatesLocales || !reflect.DeepEqual(s.next, s.previous) {
+		s.next.Locales = rankLocales(&s.next, s.live, s.previous.Locales)
+	}
+	s.result.Sequence, s.result.GroupCount = s.previous.Sequence, len(s.next.Groups)
+	if reflect.DeepEqual(s.next, s.previous) {
+		return nil
+	}
+	if latest, err := s.source.GetTask(ctx); err != nil {
+		return err
+	} else if latest.TaskID != s.task.TaskID {
+		return fmt.Errorf("task %s has replaced task %s during the downloads", latest.TaskID, s.task.TaskID)
+	}
+	// The clock continues the sequence after the loss of the directory.
+	s.next.Sequence = max(s.previous.Sequence+1, uint64(time.Now().UnixMilli()))
+	s.result.Sequence, s.result.IsChanged = s.next.Sequence, true
+	return s.directory.replaceManifest(&s.previous, &s.next)
+}
