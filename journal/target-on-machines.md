@@ -54,3 +54,13 @@ The p99 varies twofold between runs, and the median does not. No row has both a 
 20 ms keeps three quarters of the saving of 40 ms for under two fifths of its added median. To get another row, change `maxFlushInterval` in `internal/cluster/transport/flush.go`.
 The guess that batching explains the whole tail was wrong: without it the p99 of a download was still 182 ms, against 90 to 159.
 Untried: reads that skip the flush, and an interval that follows the processors' load.
+
+# The second cluster
+
+**Questions.** The runs above left these open, and none fits on one machine:
+
+3. With a task that is aged in full, do the downloads fall enough for 8 nodes to carry the load? Does its history fit on the disks?
+4. Was run 3 slow because of a regression?
+5. Does deferral keep the latency with 7 nodes, when the load obeys it?
+
+The cluster is the same: 12 nodes and 6 load machines.
