@@ -13,6 +13,8 @@ RUN go build -trimpath -ldflags "-s -w" -o /acfl ./cmd/acfl
 
 FROM scratch
 COPY --from=build /acfl /acfl
+# "acfl backup" verifies a bucket's certificate with these.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 USER 65532:65532
 # Clients and operators use 8443; the other nodes use 8444.
 EXPOSE 8443 8444

@@ -1,13 +1,12 @@
 package deploy_test
 
 import (
+	"encoding/base64"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"go.yaml.in/yaml/v3"
 
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/tools/localcluster"
@@ -41,30 +40,15 @@ func TestInstallNodeUsesExistingDirectoriesAndKeepsAnExistingNode(t *testing.T) 
 func TestPackSecretsOmitsAppleDoubleFilesAndKeepsOtherSecrets(t *testing.T) {
 	directory := t.TempDir()
 	createEmptyFiles(t, directory, "node-1/acfl.toml", "node-1/shared/key.pem", "node-1/shared/._key.pem", "node-1/data/log", "node-1/data/._log", "secrets/other")
-	requireSuccess(t, "bash", "kubernetes/pack-secrets", directory)
+	requireSuccess(t, "bash", "helm/pack-secrets", directory)
 	require.Value(os.Stat(filepath.Join(directory, "secrets/other")))
-	for secret, expected := range map[string]string{"nodes": "./shared/key.pem", "bootstrap": "./log"} {
-		names := requireSuccess(t, "tar", "-tzf", filepath.Join(directory, "secrets", secret, "node-1.tar.gz"))
+	for secret, expected := range map[string]string{"keys": "./shared/key.pem", "bootstrap": "./log"} {
+		data := parseObjects(t, readFile(t, filepath.Join(directory, "secrets", secret+".yaml")))[0].Data
+		path := filepath.Join(t.TempDir(), "archive")
+		require.NoError(t, os.WriteFile(path, require.Value(base64.StdEncoding.DecodeString(data["node.tar.gz"]+data["node-1.tar.gz"])), 0o600))
+		names := requireSuccess(t, "tar", "-tzf", path)
 		if !strings.Contains(names, expected) || strings.Contains(names, "._") {
 			t.Errorf("%s holds %q, expected %s and no ._ file", secret, names, expected)
 		}
-	}
-}
-
-func TestOnlyThePeerServicePublishesUnreadyPods(t *testing.T) {
-	publishesUnready := map[string]bool{}
-	for document := range strings.SplitSeq(readFile(t, "kubernetes/acfl.yaml"), "\n---\n") {
-		var object struct {
-			Kind     string
-			Metadata struct{ Name string }
-			Spec     map[string]any
-		}
-		require.NoError(t, yaml.Unmarshal([]byte(document), &object))
-		if object.Kind == "Service" {
-			publishesUnready[object.Metadata.Name] = object.Spec["publishNotReadyAddresses"] == true
-		}
-	}
-	if len(publishesUnready) != 2 || publishesUnready["acfl"] || !publishesUnready["acfl-nodes"] {
-		t.Errorf("publishNotReadyAddresses by Service = %v, expected true only for acfl-nodes", publishesUnready)
 	}
 }

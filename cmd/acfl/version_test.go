@@ -14,7 +14,8 @@ func TestVersionIsConsistent(t *testing.T) {
 		"clients/python/pyproject.toml": `(?m)^version = "(.*)"`,
 		"deploy/Dockerfile":             `--tag acfl:(\S+)`,
 		"deploy/README.md":              `--tag acfl:(\S+)`,
-		"deploy/kubernetes/acfl.yaml":   `image: acfl:(\S+)`,
+		"deploy/helm/acfl/Chart.yaml":   `(?m)^version: (\S+)`,
+		"deploy/helm/acfl/values.yaml":  `image: acfl:(\S+)`,
 	} {
 		content := string(require.Value(os.ReadFile("../../" + path)))
 		if match := regexp.MustCompile(pattern).FindStringSubmatch(content); match == nil || match[1] != version {

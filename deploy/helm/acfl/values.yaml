@@ -1,0 +1,45 @@
+# The number of nodes. Changing it does not change the membership; deploy/README.md has the steps.
+replicas: 4
+
+# Values of the workers' label topology.kubernetes.io/zone, assigned to the nodes in turn.
+# Each zone must hold under half of the nodes. A node's volume stays in its zone, so never reorder the list.
+zones: []
+
+# Build it with deploy/Dockerfile.
+image: acfl:0.3.1
+initImage: docker.io/library/busybox:1.37
+imagePullSecrets: []
+
+# "acfl plan" prints the cores, the memory and the disk of a node.
+resources:
+  requests: {cpu: "4", memory: 8Gi}
+  limits: {memory: 8Gi}
+storage:
+  size: 100Gi
+  # Choose SSDs with volumeBindingMode WaitForFirstConsumer. Empty selects the default class.
+  className: ""
+nodeSelector: {}
+tolerations: []
+
+service:
+  type: ClusterIP
+  annotations: {}
+
+# Admits only the nodes to the peer port.
+networkPolicy:
+  enabled: true
+
+# Needs the Prometheus Operator, and RELEASE.NAMESPACE.svc in --public-names.
+serviceMonitor:
+  enabled: false
+  labels: {}
+
+backup:
+  # s3://BUCKET/PREFIX, or a directory of claimName. Empty disables the CronJob.
+  destination: ""
+  schedule: "0 3 * * *"
+  keep: 7
+  # A Secret with AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+  environmentSecret: ""
+  # A PersistentVolumeClaim, which is mounted at destination.
+  claimName: ""
