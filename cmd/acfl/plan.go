@@ -51,8 +51,9 @@ func printEstimate(output io.Writer, estimate sizing.Estimate) {
 	formatBytes := func(byteCount int64) string { return fmt.Sprintf("%.1f GB", float64(byteCount)/1e9) }
 	disk := estimate.Disk
 	fmt.Fprintf(output, "Nodes\t%d, each with:\n", estimate.NodeCount)
-	fmt.Fprintf(output, "Disk\t%s: ledger %s, groups %s, payloads %s\n",
-		formatBytes(disk.TotalBytes), formatBytes(disk.LedgerBytes), formatBytes(disk.GroupBytes), formatBytes(disk.PayloadBytes))
+	fmt.Fprintf(output, "Disk\t%s: ledger %s, groups %s, payloads %s; %s in use with all up\n",
+		formatBytes(disk.TotalBytes), formatBytes(disk.LedgerBytes), formatBytes(disk.GroupBytes), formatBytes(disk.PayloadBytes),
+		formatBytes(disk.UsedBytes))
 	// AcflMemoryHeadroomLow fires at 70% of the machine's memory.
 	fmt.Fprintf(output, "Memory\t%s, with limits.memory_bytes = %d\n", formatBytes(estimate.MemoryBytes*3/2), estimate.MemoryBytes)
 	printUsage := func(title string, usage sizing.Usage) {

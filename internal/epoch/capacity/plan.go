@@ -6,6 +6,7 @@ import (
 	"math"
 	"sort"
 
+	"github.com/acfl/acfl/internal/cluster/consensus/store"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
@@ -71,6 +72,12 @@ func (p Plan) CheckGroupCount(groupCount int) error {
 // CountMaxGroups returns the largest count that CheckGroupCount accepts, or 0.
 func (p Plan) CountMaxGroups() int {
 	return sort.Search(maxPlannedGroupCount, func(groupCount int) bool { return p.CountNodeBytes(groupCount+1) > p.DiskBytes })
+}
+
+// EstimateUsedBytes returns what a node typically stores of the ledger and of groupCount aged groups, while all voters run.
+// Their models share blobs, and most have no buffer, so they take about half of their bound. See journal/disk-plan.md.
+func (p Plan) EstimateUsedBytes(groupCount, clientCount int) int64 {
+	return store.MaxWALBytes + clientRecordBytes*int64(clientCount) + p.taskBytes + int64(groupCount)*p.groupBytes/2
 }
 
 // CountLedgerBytes returns the space that the ledger takes and reserves on each node, beside any Plan.

@@ -26,8 +26,10 @@ const (
 	// rowLength is that of a keyboard model's embeddings. Shorter rows enlarge a group's buffer.
 	rowLength = 96
 	// A step reads and computes about this many exact models at a time.
-	stepModelCount  = 6
-	memoryStepBytes = 256 << 20
+	stepModelCount = 6
+	// A payload or a replaced blob stays for two epochs, and then for half of the 9 s in which garbage is collected.
+	recordLifetimeSeconds = 2*2 + 9.0/2
+	memoryStepBytes       = 256 << 20
 )
 
 // Load is the peak load of one task that is neither private nor audited. Its groups' sizes follow Zipf's law.
@@ -55,6 +57,8 @@ type Disk struct {
 	LedgerBytes  int64 `json:"ledger_bytes"`
 	GroupBytes   int64 `json:"group_bytes"`
 	PayloadBytes int64 `json:"payload_bytes"`
+	// UsedBytes is the part that is in use while all nodes run. The rest is for outages and for the reserve.
+	UsedBytes int64 `json:"used_bytes"`
 }
 
 // Estimator sizes clusters for one Load.
@@ -120,7 +124,9 @@ func (e *Estimator) EstimateCluster(nodeCount int) Estimate {
 	plan := capacity.NewPlan(e.state, catalog.RoundDefinitionBytes(8*e.ParameterCount), nodeCount, 0)
 	disk := &estimate.Disk
 	disk.LedgerBytes, disk.GroupBytes = capacity.CountLedgerBytes(e.ClientCount), plan.CountNodeBytes(e.GroupCount)
-	disk.PayloadBytes = capacity.CountPayloadBytes(estimate.ZoneDown.storedBytesPerSecond*epoch.MaxPayloadLifetime.Seconds(), estimate.ZoneDown.heldBytes)
+	disk.PayloadBytes = capacity.CountPayloadBytes(estimate.ZoneDown.payloadRate*epoch.MaxPayloadLifetime.Seconds(), estimate.ZoneDown.heldBytes)
 	disk.TotalBytes = disk.LedgerBytes + disk.GroupBytes + disk.PayloadBytes
+	disk.UsedBytes = plan.EstimateUsedBytes(e.GroupCount, e.ClientCount) +
+		int64(estimate.AllUp.heldBytes+(estimate.AllUp.payloadRate+estimate.AllUp.blobRate)*recordLifetimeSeconds)
 	return estimate
 }

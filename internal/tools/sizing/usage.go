@@ -28,11 +28,11 @@ const (
 	compressedShare = 0.75
 )
 
-// The processor time, in seconds of one core of an AMD EPYC server, summed over the nodes. These alone are fitted to runs.
+// The processor time, in seconds of one core of a server, summed over the nodes. These two are fitted to runs.
 const (
 	// secondsPerUpload includes the check-ins, the TLS handshakes and the ledger.
-	secondsPerUpload   = 3e-3
-	secondsPerSentByte = 15e-9
+	secondsPerUpload   = 5e-3
+	secondsPerSentByte = 14e-9
 )
 
 // Usage is the mean use of each running node.
@@ -43,8 +43,8 @@ type Usage struct {
 	// PeerBytesPerSecond is the part of SentBytesPerSecond that goes to other nodes. The rest is downloads.
 	PeerBytesPerSecond float64 `json:"peer_bytes_per_second"`
 
-	// storedBytesPerSecond and heldBytes are fragments of payloads.
-	storedBytesPerSecond, heldBytes, payloadCacheBytes float64
+	// The rates are the bytes that the node stores a second. heldBytes are its fragments of the held updates.
+	payloadRate, blobRate, heldBytes, payloadCacheBytes float64
 }
 
 func (l *Load) setDefaultSizes() {
@@ -102,10 +102,13 @@ func (e *Estimator) estimateUsage(nodeCount, runningCount int) Usage {
 	_, baseBytes := catalog.BoundBaseBytes(&state)
 	releaseBytes := float64(state.GetFootprint().CountReleaseBytes()) + min(float64(baseBytes), packedModelBytes*float64(e.ParameterCount))
 	blobCopyCount := running / float64(blob.CountOutageDataShards(nodeCount, runningCount))
+	blobRate := 0.0
 	for index, stepRate := range stepRates {
+		blobRate += stepRate * releaseBytes * blobCopyCount / running
 		// Each ingress sends the group's owner its payloads or their sum, whichever is smaller.
 		peerRate += remoteShare * min(rates[index]*e.UploadBytes*payloadShare, stepRate*running*modelBytes)
-		peerRate += remoteShare * stepRate * releaseBytes * blobCopyCount
+		// The owner fetches the vectors that it replaces, and sends the fragments of the new ones.
+		peerRate += remoteShare * stepRate * releaseBytes * (1 + blobCopyCount)
 		peerRate += remoteShare * min(rates[index]*e.DownloadBytes, stepRate*running*e.countReleasedBodyBytes())
 	}
 
@@ -114,6 +117,6 @@ func (e *Estimator) estimateUsage(nodeCount, runningCount int) Usage {
 		RunningCount:       runningCount,
 		CoreCount:          (secondsPerUpload*e.UploadsPerSecond + secondsPerSentByte*(peerRate+downloadRate)) / running,
 		SentBytesPerSecond: (peerRate + downloadRate) / running, PeerBytesPerSecond: peerRate / running,
-		storedBytesPerSecond: uploadRate * storedShare, heldBytes: cacheBytes * storedShare, payloadCacheBytes: cacheBytes / running,
+		payloadRate: uploadRate * storedShare, blobRate: blobRate, heldBytes: cacheBytes * storedShare, payloadCacheBytes: cacheBytes / running,
 	}
 }
