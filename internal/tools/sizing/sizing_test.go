@@ -22,6 +22,8 @@ func TestEstimatesAreWithinAQuarterOfMeasuredRuns(t *testing.T) {
 		{"cores", keyboard.AllUp.CoreCount, 3.9},
 		{"cores with a zone down", keyboard.ZoneDown.CoreCount, 4.9},
 		{"memory", float64(keyboard.MemoryBytes), 12.8e9},
+		{"disk in use", float64(keyboard.Disk.UsedBytes), 11.2e9},
+		{"local disk in use", float64(local.Disk.UsedBytes), 0.419e9},
 		{"local peer bytes", local.AllUp.PeerBytesPerSecond, 9.55e6},
 	} {
 		require.True(t, math.Abs(figure.estimate/figure.measured-1) <= 0.25, "%s: estimated %.3g, measured %.3g", figure.name, figure.estimate, figure.measured)
