@@ -53,6 +53,8 @@ type ClusterOptions struct {
 	Encoding api.Encoding
 	// Predecessor, if set, names the task whose groups the new one inherits.
 	Predecessor string
+	// GetLocale, if set, returns the locale hint of a client.
+	GetLocale func(client int) string
 	// RetryLog, if set, gets the cause of a failed attempt, at most once in each retryLogInterval.
 	RetryLog io.Writer
 	// Privacy, if set, makes the task differentially private. IsCohortMember, if set, requires Credentials.Signer.
@@ -96,8 +98,12 @@ func ConnectCluster(ctx context.Context, w *workload.Workload, options ClusterOp
 			issueToken = options.Credentials.IssueCohortToken
 		}
 		getTime := func() time.Time { return startTime.Add(time.Duration(b.askSeconds[index] * float64(time.Second))) }
+		var locale string
+		if options.GetLocale != nil {
+			locale = options.GetLocale(index)
+		}
 		newClient := func() (*client.Client, error) {
-			return b.cluster.NewClient(c.ID, client.ClientOptions{Token: newTokenFunc(issueToken, c.ID), Now: getTime})
+			return b.cluster.NewClient(c.ID, client.ClientOptions{Token: newTokenFunc(issueToken, c.ID), Now: getTime, Locale: locale})
 		}
 		handle, err := newClient()
 		if err != nil {
