@@ -32,7 +32,13 @@ func selectExternalTensors(supplied map[string]Tensor, schema []api.TensorSchema
 		if !expected.IsExternal() {
 			continue
 		}
+		// A checkpoint has any one name of a tied weight.
 		source, isFound := supplied[expected.Name]
+		for _, alias := range expected.Aliases {
+			if !isFound {
+				source, isFound = supplied[alias]
+			}
+		}
 		if !isFound {
 			return nil, fmt.Errorf("external tensor %q is missing; pass the task's base model in ExternalTensors", expected.Name)
 		}

@@ -107,14 +107,15 @@ func (l GraphLearner) newSession(model *Model) (*graphSession, error) {
 	return s, nil
 }
 
-// convertGraphInput returns a floating-point tensor as F32, and any other unchanged.
+// convertGraphInput returns a floating-point tensor as aligned F32, and any other unchanged. source is valid.
 func convertGraphInput(source Tensor) Tensor {
-	if source.DType != string(tensor.F32) {
-		if values, isFloat := source.withName("").ConvertToFloats(); isFloat {
-			return Tensor{string(tensor.F32), source.Shape, tensor.AliasFloats(values)}
-		}
+	values, isFloat := []float32(nil), true
+	if source.DType == string(tensor.F32) {
+		values, _ = tensor.ShareFloats(source.Data)
+	} else if values, isFloat = source.withName("").ConvertToFloats(); !isFloat {
+		return source
 	}
-	return source
+	return Tensor{string(tensor.F32), source.Shape, tensor.AliasFloats(values)}
 }
 
 func (l GraphLearner) resolveSettings(clientConfig json.RawMessage) (learningRate float64, epochCount int, _ error) {

@@ -178,6 +178,17 @@ func TestSelectModelRefusesInvalidManifest(t *testing.T) {
 	}
 }
 
+func TestExternalTensorIsFoundUnderItsAlias(t *testing.T) {
+	h, base := newFakeHost(t.TempDir()), newVector(1, 2)
+	h.manifest.Tensors = append(h.manifest.Tensors, api.TensorSchema{
+		Name: "embedding", DType: base.DType, Shape: base.Shape, Aliases: []string{"head", "output"}, SHA256: api.ComputeSHA256(base.Data),
+	})
+	h.options.ExternalTensors = map[string]Tensor{"head": base}
+	if frozen := require.Value(SelectModel(t.Context(), h.options, getModelLoss)).Frozen; !bytes.Equal(frozen["embedding"].Data, base.Data) {
+		t.Errorf("the frozen tensors are %v", frozen)
+	}
+}
+
 func TestSelectedModelStaysWithinOnePercentOfEveryEarlierOne(t *testing.T) {
 	rapid.Check(t, func(property *rapid.T) {
 		h, lowestLoss := newFakeHost(t.TempDir()), 10.0
