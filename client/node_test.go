@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math"
 	"net"
 	"net/http"
@@ -17,6 +18,24 @@ import (
 	"github.com/acfl/acfl/internal/tools/localcluster"
 	"github.com/acfl/acfl/internal/tools/localcluster/clustertest"
 )
+
+// receiptDroppingTransport counts the bodies of uploads, and loses the reply to the next one if dropsReply is set.
+type receiptDroppingTransport struct {
+	dropsReply bool
+	bodyCount  int
+}
+
+func (t *receiptDroppingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	reply, err := http.DefaultTransport.RoundTrip(request)
+	if err != nil || !strings.Contains(request.URL.Path, "/updates/") || request.ContentLength == 0 {
+		return reply, err
+	}
+	if t.bodyCount++; t.dropsReply {
+		t.dropsReply = false
+		return nil, errors.Join(errors.New("connection reset"), reply.Body.Close())
+	}
+	return reply, nil
+}
 
 func TestClientOnRealNode(t *testing.T) {
 	ctx := t.Context()
@@ -44,6 +63,24 @@ func TestClientOnRealNode(t *testing.T) {
 		model := require.Value(admin.ExportWorkingModel(ctx, receipt.Group))
 		if values := require.Value(client.DecodeParameters(cluster.GetTask(), model.Body))["w"]; values[0] <= 0 {
 			t.Errorf("working model = %v, expected a positive first element", values)
+		}
+	})
+	t.Run("lost receipt", func(t *testing.T) {
+		transport := &receiptDroppingTransport{}
+		options := options
+		options.HTTPClient = &http.Client{Transport: transport}
+		lossy := require.Value(client.Connect(ctx, options))
+		defer lossy.Close()
+		phone, clone := require.Value(lossy.NewClient("phone", client.ClientOptions{})), require.Value(lossy.NewClient("phone", client.ClientOptions{}))
+		assignment := require.Value(phone.CheckIn(ctx, signature))
+		update := client.Update{Delta: client.Parameters{"w": {1, 0}}, Signature: signature, ExampleCount: 1}
+		transport.dropsReply = true
+		if receipt := require.Value(phone.Upload(ctx, assignment, update)); !receipt.Duplicate || transport.bodyCount != 1 {
+			t.Errorf("the receipt is %+v after %d bodies, expected a duplicate after 1", receipt, transport.bodyCount)
+		}
+		transport.dropsReply, update.Delta = true, client.Parameters{"w": {0, 1}}
+		if _, err := clone.Upload(ctx, assignment, update); !client.HasCode(err, api.CodeSequenceConflict) {
+			t.Errorf("another body under that sequence number has the error %v, expected sequence_conflict", err)
 		}
 	})
 	t.Run("loss out of range", func(t *testing.T) {

@@ -18,7 +18,9 @@ Four rules (a preallocated share, growing buffers, an eviction age, a protected 
 Only an assembled body is hashed, so an uninterrupted upload costs the node no SHA-256. A node accepts any offset up to the bytes held, where the draft requires equality:
 a phone that loses its link sends no reset, so its first request can still be growing the body. Each resumption moves the prefix, also within one node, which keeps one code path.
 
-**Limit.** If a receipt is lost the body is sent again, because the ledger has only its XXH3 digest, which no client computes.
+**A lost receipt** first made every library send the body again, because the ledger had only its XXH3 digest, which no client computes.
+The client's record now also has four bytes of the SHA-256 that its URL declared, and a query that matches them gets the receipt. No library changed, and no node hashes a first attempt.
+Comparing only the sequence number of the latest receipt needs no state, but acknowledges another device's body when two share an ID.
 
 ## Spool
 

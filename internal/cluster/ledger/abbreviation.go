@@ -32,7 +32,7 @@ func EncodeCommand(command *ledgerpb.Command) ([]byte, error) {
 		xorSharedFields(accept, previous)
 		accept.Update.Attempt = abbreviateAttempt(accept.Update.Attempt, previous.GetUpdate().GetAttempt())
 		if client := accept.Observation.GetClient(); client != nil && client.Sequence < accept.Sequence {
-			client.BodyDigest, client.Group, client.Epoch, client.Balance = nil, 0, 0, 0
+			client.BodyDigest, client.DeclaredDigest, client.Group, client.Epoch, client.Balance = nil, 0, 0, 0, 0
 		}
 		previous = batch.Accepts[index]
 	}

@@ -146,6 +146,8 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 		Balance:    update.Balance,
 		Window:     accept.Window,
 
+		DeclaredDigest: accept.DeclaredDigest,
+
 		ErasedEpoch:  previous.ErasedEpoch,
 		FormerGroup:  previous.FormerGroup,
 		UnblockCount: previous.UnblockCount,

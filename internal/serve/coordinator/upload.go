@@ -179,6 +179,7 @@ func (c *Coordinator) commitUpload(ctx context.Context, request api.UploadReques
 		verdict, err := c.proposeAccept(ctx, &ledgerpb.Accept{
 			Update: update, Sequence: request.Sequence, Generation: view.Control.Generation, Window: view.GetOpenWindow(),
 			Observation: upload.observation, ValidatedVersion: upload.version, UnblockCount: upload.observation.Client.UnblockCount,
+			DeclaredDigest: request.DeclaredDigest,
 		})
 		if err != nil || verdict.Decision != ledger.Fenced {
 			return verdict, err
@@ -259,4 +260,20 @@ func (c *Coordinator) GetLatestReceipt(ctx context.Context, clientID string) (ap
 		err = api.NewProblem(api.CodeReceiptNotFound, "this client has no accepted update")
 	}
 	return buildReceipt(view, client), err
+}
+
+// FindReceipt returns the receipt of the accepted upload that has the sequence number and the declared digest of request,
+// which needs no body. It returns nil for any other upload.
+func (c *Coordinator) FindReceipt(ctx context.Context, request api.UploadRequest) (*api.Receipt, error) {
+	view, err := c.readTaskView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	client, err := view.ReadClient(c.Ledger.Replica, computeClientKey(request.ClientID))
+	if err != nil || client.Sequence != request.Sequence || client.DeclaredDigest != request.DeclaredDigest || client.DeclaredDigest == 0 {
+		return nil, err
+	}
+	receipt := buildReceipt(view, client)
+	receipt.Duplicate = true
+	return &receipt, nil
 }

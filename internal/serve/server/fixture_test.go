@@ -84,6 +84,10 @@ func (f *fakeCoordinator) GetGroupModel(context.Context, uint64, api.Encoding) (
 	return model, nil
 }
 
+func (*fakeCoordinator) FindReceipt(context.Context, api.UploadRequest) (*api.Receipt, error) {
+	return nil, nil
+}
+
 func (*fakeCoordinator) AddFrozenTensors(_ context.Context, body []byte) ([][]byte, error) {
 	return [][]byte{body}, nil
 }

@@ -76,6 +76,7 @@ type Coordinator interface {
 	AdmitUpload(ctx context.Context, clientID string, sequence uint64) (maxBodyBytes int64, err error)
 	CheckIn(ctx context.Context, request api.CheckInRequest) (api.CheckInReply, error)
 	Upload(ctx context.Context, request api.UploadRequest) (api.Receipt, error)
+	FindReceipt(ctx context.Context, request api.UploadRequest) (*api.Receipt, error)
 	ReportEvaluation(ctx context.Context, clientID string, report api.EvaluationReport) error
 	ReportMetrics(ctx context.Context, clientID string, report api.MetricsReport) error
 	GetLatestReceipt(ctx context.Context, clientID string) (api.Receipt, error)

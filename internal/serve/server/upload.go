@@ -2,6 +2,7 @@ package server
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ func (e *exchange) parseUpload() (u *upload, err error) {
 		if err != nil || len(digest) != sha256.Size {
 			return nil, api.NewProblem(api.CodeInvalidRequest, "%s must be 64 hexadecimal digits, got %.80q", api.DigestParameter, text)
 		}
-		u.digest = hex.EncodeToString(digest)
+		u.digest, u.DeclaredDigest = hex.EncodeToString(digest), binary.BigEndian.Uint32(digest)
 	}
 	if !isResumed && header.Get(api.HeaderUploadOffset) != "" {
 		return nil, api.NewProblem(api.CodeInvalidRequest, "a PUT sends the whole body; with %s the method must be POST", api.HeaderUploadOffset)
@@ -60,6 +61,12 @@ func (s *Server) uploadUpdate(e *exchange) (err error) {
 	maxBytes, err := e.coordinator.AdmitUpload(e.ctx, e.clientID, u.Sequence)
 	if err != nil {
 		return err
+	}
+	// The body of an accepted update has left the spool, so a client that lost its receipt would send all of it again.
+	if isQuery := u.offset > 0 && e.request.ContentLength == 0; isQuery {
+		if receipt, err := e.coordinator.FindReceipt(e.ctx, u.UploadRequest); receipt != nil || err != nil {
+			return e.writeResult(receipt, err)
+		}
 	}
 	body, err := e.openBody(u.offset, maxBytes)
 	if err != nil {

@@ -1276,9 +1276,11 @@ type Accept struct {
 	// The version of the catalog against which the ingress validated the upload.
 	ValidatedVersion uint64 `protobuf:"varint,5,opt,name=validated_version,json=validatedVersion,proto3" json:"validated_version,omitempty"`
 	// Client.unblock_count as the ingress read it. No other one accepts the update, so a refusal for a block also holds for a second copy.
-	UnblockCount  uint64 `protobuf:"varint,6,opt,name=unblock_count,json=unblockCount,proto3" json:"unblock_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnblockCount uint64 `protobuf:"varint,6,opt,name=unblock_count,json=unblockCount,proto3" json:"unblock_count,omitempty"`
+	// Becomes Client.declared_digest.
+	DeclaredDigest uint32 `protobuf:"fixed32,12,opt,name=declared_digest,json=declaredDigest,proto3" json:"declared_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Accept) Reset() {
@@ -1356,6 +1358,13 @@ func (x *Accept) GetValidatedVersion() uint64 {
 func (x *Accept) GetUnblockCount() uint64 {
 	if x != nil {
 		return x.UnblockCount
+	}
+	return 0
+}
+
+func (x *Accept) GetDeclaredDigest() uint32 {
+	if x != nil {
+		return x.DeclaredDigest
 	}
 	return 0
 }
@@ -2703,6 +2712,8 @@ type Client struct {
 	UnblockCount uint64 `protobuf:"varint,10,opt,name=unblock_count,json=unblockCount,proto3" json:"unblock_count,omitempty"`
 	// The wall time of the last block or unblock, or 0 if it is unknown. It outlasts later updates and an erasure.
 	BlockChangeUnixMilliseconds int64 `protobuf:"varint,11,opt,name=block_change_unix_milliseconds,json=blockChangeUnixMilliseconds,proto3" json:"block_change_unix_milliseconds,omitempty"`
+	// Opaque to the ledger: api.UploadRequest.DeclaredDigest of the last accepted update.
+	DeclaredDigest uint32 `protobuf:"fixed32,12,opt,name=declared_digest,json=declaredDigest,proto3" json:"declared_digest,omitempty"`
 	// The task time of the last accepted update.
 	TaskTimeMilliseconds uint64 `protobuf:"varint,120,opt,name=task_time_milliseconds,json=taskTimeMilliseconds,proto3" json:"task_time_milliseconds,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -2826,6 +2837,13 @@ func (x *Client) GetUnblockCount() uint64 {
 func (x *Client) GetBlockChangeUnixMilliseconds() int64 {
 	if x != nil {
 		return x.BlockChangeUnixMilliseconds
+	}
+	return 0
+}
+
+func (x *Client) GetDeclaredDigest() uint32 {
+	if x != nil {
+		return x.DeclaredDigest
 	}
 	return 0
 }
@@ -4350,7 +4368,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x18backup_unix_milliseconds\x18\x04 \x01(\x03R\x16backupUnixMilliseconds\x12:\n" +
 	"\x19counted_unix_milliseconds\x18\x05 \x01(\x03R\x17countedUnixMilliseconds\"<\n" +
 	"\vAcceptBatch\x12-\n" +
-	"\aaccepts\x18\x01 \x03(\v2\x13.acfl.ledger.AcceptR\aaccepts\"\x97\x02\n" +
+	"\aaccepts\x18\x01 \x03(\v2\x13.acfl.ledger.AcceptR\aaccepts\"\xc0\x02\n" +
 	"\x06Accept\x12+\n" +
 	"\x06update\x18\x01 \x01(\v2\x13.acfl.ledger.UpdateR\x06update\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1e\n" +
@@ -4360,7 +4378,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vobservation\x18\x04 \x01(\v2\x18.acfl.ledger.ObservationR\vobservation\x12\x16\n" +
 	"\x06window\x182 \x01(\x04R\x06window\x12+\n" +
 	"\x11validated_version\x18\x05 \x01(\x04R\x10validatedVersion\x12#\n" +
-	"\runblock_count\x18\x06 \x01(\x04R\funblockCount\"n\n" +
+	"\runblock_count\x18\x06 \x01(\x04R\funblockCount\x12'\n" +
+	"\x0fdeclared_digest\x18\f \x01(\aR\x0edeclaredDigest\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
 	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xb1\x04\n" +
@@ -4483,7 +4502,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"L\n" +
 	"\vClientEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
-	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xdc\x03\n" +
+	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\x85\x04\n" +
 	"\x06Client\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vbody_digest\x18\x02 \x01(\fR\n" +
@@ -4499,7 +4518,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fformer_group\x18P \x01(\x04R\vformerGroup\x12#\n" +
 	"\runblock_count\x18\n" +
 	" \x01(\x04R\funblockCount\x12C\n" +
-	"\x1eblock_change_unix_milliseconds\x18\v \x01(\x03R\x1bblockChangeUnixMilliseconds\x124\n" +
+	"\x1eblock_change_unix_milliseconds\x18\v \x01(\x03R\x1bblockChangeUnixMilliseconds\x12'\n" +
+	"\x0fdeclared_digest\x18\f \x01(\aR\x0edeclaredDigest\x124\n" +
 	"\x16task_time_milliseconds\x18x \x01(\x04R\x14taskTimeMilliseconds\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
