@@ -109,13 +109,13 @@ func (l GraphLearner) newSession(model *Model) (*graphSession, error) {
 
 // convertGraphInput returns a floating-point tensor as aligned F32, and any other unchanged. source is valid.
 func convertGraphInput(source Tensor) Tensor {
-	values, isFloat := []float32(nil), true
 	if source.DType == string(tensor.F32) {
-		values, _ = tensor.ShareFloats(source.Data)
-	} else if values, isFloat = source.withName("").ConvertToFloats(); !isFloat {
-		return source
+		values, _ := tensor.ShareFloats(source.Data)
+		source.Data = tensor.AliasFloats(values)
+	} else if values, isFloat := source.withName("").ConvertToFloats(); isFloat {
+		source.DType, source.Data = string(tensor.F32), tensor.AliasFloats(values)
 	}
-	return Tensor{string(tensor.F32), source.Shape, tensor.AliasFloats(values)}
+	return source
 }
 
 func (l GraphLearner) resolveSettings(clientConfig json.RawMessage) (learningRate float64, epochCount int, _ error) {
