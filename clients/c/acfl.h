@@ -70,7 +70,7 @@ typedef struct acfl_model {
   const acfl_parameter *parameters;
 } acfl_model;
 
-/* A read-only tensor of any type, little-endian and in row-major order. */
+/* A read-only tensor of any type, little-endian and in row-major order. The library aligns the data that it owns. */
 typedef struct acfl_tensor {
   const char *name;
   /* A safetensors dtype, such as "F32" or "I64". */
@@ -81,6 +81,14 @@ typedef struct acfl_tensor {
   const void *data;
 } acfl_tensor;
 
+typedef struct acfl_tensor_list {
+  size_t tensor_count;
+  const acfl_tensor *tensors;
+} acfl_tensor_list;
+
+/* Returns the tensors of a safetensors file, such as a mapped base model. They point into content. */
+acfl_error *acfl_parse_tensors(const void *content, size_t byte_count, acfl_tensor_list **tensors);
+
 /* Clients */
 
 typedef struct acfl_client acfl_client;
@@ -90,9 +98,9 @@ typedef struct acfl_attribute {
   const char *value;
 } acfl_attribute;
 
-/* Zero selects the default of each field. endpoints, client_id and state_directory are required. */
+/* Zero selects the default of each field. endpoints and state_directory are required, and for training client_id. */
 typedef struct acfl_options {
-  /* The base URLs of the nodes, or of one load balancer. */
+  /* The base URLs of the nodes, or of one load balancer. For acfl_select_model, that of a published directory. */
   size_t endpoint_count;
   const char *const *endpoints;
   const char *client_id;
@@ -104,6 +112,11 @@ typedef struct acfl_options {
   /* What the task's eligibility compares, such as an app version. */
   size_t attribute_count;
   const acfl_attribute *attributes;
+  /* The frozen tensors that the app ships, which are checked against the task's digests before any training. Their data is
+   * not copied: it must stay valid and unchanged until the client and its results are freed. */
+  acfl_tensor_list external_tensors;
+  /* The number of the locale's groups whose models acfl_select_model tries. The default is 4. */
+  uint32_t max_candidate_count;
   /* PEM certificates that replace the system's roots. */
   const char *root_certificates;
   /* An encoding of docs/encodings.md, such as "f32". The default depends on the size of the model. */
@@ -134,10 +147,9 @@ typedef struct acfl_task {
   /* The operator's JSON, as of the last check-in. */
   const char *client_config;
   /* The initial model, as "F32" tensors in the order of an acfl_model. */
-  size_t parameter_count;
-  const acfl_tensor *parameters;
-  size_t frozen_count;
-  const acfl_tensor *frozen;
+  acfl_tensor_list parameters;
+  /* Includes the external tensors. */
+  acfl_tensor_list frozen;
 } acfl_task;
 
 acfl_error *acfl_get_task(acfl_client *client, acfl_task **task);
@@ -203,6 +215,58 @@ typedef struct acfl_round {
 /* Asks whether to train. If invited, it computes the signature, checks in, trains, selects the model to deploy, stores it,
  * and uploads. If only the upload fails, it returns both the round and the error. */
 acfl_error *acfl_run_round(acfl_client *client, const acfl_learner *learner, acfl_round **round);
+
+/* Rounds without training code */
+
+typedef struct acfl_graph {
+  size_t byte_count;
+  const void *data;
+} acfl_graph;
+
+/* Returns the task's ONNX graph, which is downloaded once. */
+acfl_error *acfl_get_graph(acfl_client *client, acfl_graph **graph);
+
+typedef struct acfl_graph_learner {
+  void *context;
+  /* Runs the graph on all inputs, and sets *outputs to all outputs. They must stay valid until the next call of run_graph, or
+   * the end of the round. A cancellation takes effect between two calls. */
+  const char *(*run_graph)(void *context, const acfl_tensor_list *inputs, acfl_tensor_list *outputs);
+  /* A batch has a tensor for each key of the exported batch, such as "0", with one row for each example. */
+  size_t training_batch_count;
+  const acfl_tensor_list *training_batches;
+  size_t held_out_batch_count;
+  const acfl_tensor_list *held_out_batches;
+  /* For SGD. Zero selects 0.1 and 1. The keys of these names in client_config override them. */
+  double learning_rate;
+  uint32_t epoch_count;
+} acfl_graph_learner;
+
+/* As acfl_run_round. After "task_mismatch", get the new task's graph. */
+acfl_error *acfl_run_graph_round(acfl_client *client, const acfl_graph_learner *learner, acfl_round **round);
+
+/* Sets *loss to the mean loss of model on the held-out batches, or to NaN if there are none. */
+acfl_error *acfl_evaluate_graph(acfl_client *client, const acfl_graph_learner *learner, const acfl_model *model, float *loss);
+
+/* Devices that never train. Their client has its own state directory, and needs no client_id or token. */
+
+typedef struct acfl_selection {
+  acfl_model model;
+  /* Includes the external tensors. */
+  acfl_tensor_list frozen;
+  /* "served", "incumbent" or "initial". */
+  const char *source;
+  /* 0 for the initial model. */
+  uint64_t group;
+} acfl_selection;
+
+/* Sets *loss to the mean loss on all of the device's data, or leaves it NaN if there is none. */
+typedef const char *(*acfl_candidate_function)(void *context, const acfl_model *model, const acfl_tensor_list *frozen, float *loss);
+
+/* Tries the new models for the locale in the output of "acfl model publish", applies the device rule, and stores the result. */
+acfl_error *acfl_select_model(acfl_client *client, acfl_candidate_function compute_loss, void *context, acfl_selection **selection);
+
+/* Returns the stored result without a request, or NULL if there is none. */
+acfl_error *acfl_load_selected_model(acfl_client *client, acfl_selection **selection);
 
 /* The steps of a round, for a job that trains hours after its check-in. They omit the device rule. */
 

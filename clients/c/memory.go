@@ -106,23 +106,6 @@ func (a *arena) convertModel(parameters client.Parameters) C.acfl_model {
 	return C.acfl_model{parameter_count: C.size_t(len(entries)), parameters: unsafe.SliceData(entries)}
 }
 
-// convertTensors returns views of tensors, sorted by name.
-func (a *arena) convertTensors(tensors map[string]client.Tensor) (C.size_t, *C.acfl_tensor) {
-	entries := allocateArray[C.acfl_tensor](a, len(tensors))
-	for index, name := range slices.Sorted(maps.Keys(tensors)) {
-		t := tensors[name]
-		shape := allocateArray[C.int64_t](a, len(t.Shape))
-		for axis, length := range t.Shape {
-			shape[axis] = C.int64_t(length)
-		}
-		entries[index] = C.acfl_tensor{
-			name: a.convertString(name), dtype: a.convertString(t.DType), rank: C.size_t(len(shape)), shape: unsafe.SliceData(shape),
-			byte_count: C.size_t(len(t.Data)), data: pinSlice(a, t.Data),
-		}
-	}
-	return C.size_t(len(entries)), unsafe.SliceData(entries)
-}
-
 // viewArray returns the caller's array as a slice. parameterName names it in the error.
 func viewArray[Element any](address *Element, length C.size_t, parameterName string) ([]Element, error) {
 	if address == nil && length > 0 {

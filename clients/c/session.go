@@ -23,6 +23,8 @@ type session struct {
 	clientID      string
 	options       client.Options
 	clientOptions client.ClientOptions
+	// maxCandidateCount is 0 for the default.
+	maxCandidateCount int
 	// cluster and device are nil until connect has succeeded.
 	cluster *client.Cluster
 	device  *client.Client
@@ -47,21 +49,22 @@ func parseRootCertificates(pem *C.char) (*x509.CertPool, error) {
 }
 
 func newSession(options *C.acfl_options) (*session, error) {
-	if options == nil || options.endpoint_count == 0 || options.client_id == nil {
-		return nil, errors.New("options must have endpoints and a client_id")
+	if options == nil || options.endpoint_count == 0 {
+		return nil, errors.New("options must have endpoints")
 	}
 	endpoints, endpointsErr := viewArray(options.endpoints, options.endpoint_count, "endpoints")
 	attributes, attributesErr := viewArray(options.attributes, options.attribute_count, "attributes")
 	store, storeErr := buildStore(C.GoString(options.state_directory))
 	roots, rootsErr := parseRootCertificates(options.root_certificates)
-	if err := errors.Join(endpointsErr, attributesErr, storeErr, rootsErr); err != nil {
+	externalTensors, tensorsErr := viewTensors(options.external_tensors, "external_tensors")
+	if err := errors.Join(endpointsErr, attributesErr, storeErr, rootsErr, tensorsErr); err != nil {
 		return nil, err
 	}
 	s := &session{
-		clientID: C.GoString(options.client_id),
+		clientID: C.GoString(options.client_id), maxCandidateCount: int(options.max_candidate_count),
 		options: client.Options{
 			Task: C.GoString(options.task_name), RootCAs: roots, Encoding: api.Encoding(C.GoString(options.encoding)),
-			CacheDirectory: C.GoString(options.state_directory), UseModelURLs: bool(options.use_model_urls),
+			CacheDirectory: C.GoString(options.state_directory), UseModelURLs: bool(options.use_model_urls), ExternalTensors: externalTensors,
 			AttemptTimeout: time.Duration(options.attempt_timeout_ms) * time.Millisecond,
 			RetryTimeout:   time.Duration(options.retry_timeout_ms) * time.Millisecond,
 		},

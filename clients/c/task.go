@@ -29,8 +29,8 @@ func acfl_get_task(handle *C.acfl_client, destination **C.acfl_task) *C.acfl_err
 		}
 		a := new(arena)
 		result := C.acfl_task{id: a.convertString(schema.TaskID), client_config: a.convertConfig(schema.ClientConfig)}
-		result.parameter_count, result.parameters = a.convertTensors(parameters)
-		result.frozen_count, result.frozen = a.convertTensors(reference.Frozen)
+		result.parameters = a.convertTensors(parameters)
+		result.frozen = a.convertTensors(reference.Frozen)
 		return publishResult(a, result), nil
 	})
 }

@@ -30,6 +30,12 @@
 //	measure TOKENS      "measured SEQUENCE SOURCE TOTAL NEEDED HELD_OUT"; a new client's round with a bigram model. The
 //	                    numbers are the CPU nanoseconds of the process, of the signature, the training and the
 //	                    device rule, and of the passes on held-out data. Only Go and Java have it
+//	frozen              "frozen SUM" of the bytes of all frozen tensors. The external ones are in the safetensors file
+//	                    that the environment variable EXTERNAL_TENSORS names
+//	graph               "graph SUM" of the bytes of the task's graph
+//	select URL TARGET   "selected SOURCE GROUP VALUE CALLS SUM"; it selects from a published directory by the loss of decide.
+//	                    VALUE has two decimals, CALLS counts the losses, and SUM is as for frozen
+//	selected            as select, for the stored model, or "selected none"; it makes no request
 //	cancel              "cancelled IS_UPLOAD_PENDING"; a round, which another thread cancels at the next line of input.
 //	                    The next command creates a new client. Only C has it
 //	clock SECONDS       "ok"; the client's clock is from now on that far ahead of the system's

@@ -121,8 +121,8 @@ static void test_results_outlive_client(void) {
   require_success(acfl_run_round(client, &(acfl_learner){.compute_gradient = compute_gradient, .train_model = train_model}, &round));
   acfl_free(client);
   assert(round->sequence == 1 && strcmp(round->source, "served") == 0 && round->model.parameters->values[2] == 3);
-  assert(task->parameter_count == 1 && task->parameters->shape[0] == 3 && ((const float *)task->parameters->data)[1] == 2);
-  assert(task->frozen_count == 1 && strcmp(task->frozen->dtype, "U8") == 0 && memcmp(task->frozen->data, "ab", 2) == 0);
+  assert(task->parameters.tensor_count == 1 && task->parameters.tensors->shape[0] == 3 && ((const float *)task->parameters.tensors->data)[1] == 2);
+  assert(task->frozen.tensor_count == 1 && strcmp(task->frozen.tensors->dtype, "U8") == 0 && memcmp(task->frozen.tensors->data, "ab", 2) == 0);
   acfl_free(task);
   acfl_free(round);
 }

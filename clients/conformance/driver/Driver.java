@@ -3,7 +3,9 @@ import acfl.Client;
 import acfl.Encoding;
 import acfl.Learner;
 import acfl.Metric;
+import acfl.ModelSelector;
 import acfl.Options;
+import acfl.PublishedModel;
 import acfl.Receipt;
 import acfl.Reference;
 import acfl.RefusedException;
@@ -13,6 +15,7 @@ import acfl.Update;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -150,8 +153,13 @@ final class Driver {
     for (var lines = new Scanner(System.in); lines.hasNextLine(); ) {
       String[] words = lines.nextLine().split(" ");
       try {
+        if (words[0].startsWith("select")) {
+          System.out.println(selectModel(words, arguments));
+          continue;
+        }
         if (client == null) {
-          client = createClient(arguments);
+          options = buildOptions(arguments[0].split(","), arguments);
+          client = new Client(arguments[1], Path.of(arguments[2]), options);
         }
         boolean isMeasured = words[0].equals("measure");
         System.out.println(
@@ -180,6 +188,42 @@ final class Driver {
         system.getProcessCpuTime() - startTime, learner.times[0], learner.times[1]);
   }
 
+  private static long sumBytes(ByteBuffer data) {
+    long sum = 0;
+    while (data.hasRemaining()) {
+      sum += Byte.toUnsignedInt(data.get());
+    }
+    return sum;
+  }
+
+  private static long sumFrozenBytes(Map<String, Tensor> frozen) {
+    return frozen.values().stream().mapToLong(tensor -> sumBytes(tensor.getData())).sum();
+  }
+
+  /** Runs the commands select and selected. */
+  private static String selectModel(String[] words, String[] arguments) throws Exception {
+    boolean isOffline = words[0].equals("selected");
+    Options hostOptions = buildOptions(isOffline ? arguments[0].split(",") : new String[] {words[1]}, arguments);
+    var callCount = new AtomicInteger();
+    try (var selector = new ModelSelector(Path.of(arguments[2], "published"), hostOptions)) {
+      PublishedModel model =
+          isOffline
+              ? selector.getSelectedModel().orElse(null)
+              : selector.selectModel(
+                  candidate -> {
+                    callCount.incrementAndGet();
+                    return 1 + Math.abs(candidate.parameters().get("w")[0] - Double.parseDouble(words[2]));
+                  });
+      return model == null
+          ? "selected none"
+          : String.format(
+              Locale.ROOT,
+              "selected %s %d %.2f %d %d",
+              model.source().name().toLowerCase(Locale.ROOT), model.group(), model.parameters().get("w")[0],
+              callCount.get(), sumFrozenBytes(model.frozen()));
+    }
+  }
+
   private static boolean hasUnsupportedConfig() {
     try {
       return String.valueOf(client.getTask().clientConfig()).contains("unsupported");
@@ -188,7 +232,7 @@ final class Driver {
     }
   }
 
-  private static Client createClient(String[] arguments) throws Exception {
+  private static Options buildOptions(String[] endpoints, String[] arguments) throws Exception {
     KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
     roots.load(null);
     try (var pem = Files.newInputStream(Path.of(arguments[3]))) {
@@ -199,25 +243,31 @@ final class Driver {
     trust.init(roots);
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(null, trust.getTrustManagers(), null);
-    options =
-        new Options(arguments[0].split(","))
-            .setSslSocketFactory(context.getSocketFactory())
-            .setTokenSource(() -> Files.readString(Path.of(arguments[4])))
-            .setEncoding(Encoding.valueOf(arguments[5].toUpperCase(Locale.ROOT)))
-            .setTask(arguments[9])
-            .setLocale(Locale.forLanguageTag("de-CH"))
-            .setAttributes(Map.of("app_version", "5.2.1", "device_class", "a+b%\u00e9"))
-            .setClock(new OffsetClock())
-            .setUseModelUrls(Boolean.parseBoolean(arguments[8]))
-            .setRequestTimeout(Duration.ofMillis(Long.parseLong(arguments[6])))
-            .setRetryTimeout(Duration.ofMillis(Long.parseLong(arguments[7])));
-    return new Client(arguments[1], Path.of(arguments[2]), options);
+    String tensorPath = System.getenv("EXTERNAL_TENSORS");
+    return new Options(endpoints)
+        .setExternalTensors(tensorPath == null ? Map.of() : Tensor.mapFile(Path.of(tensorPath)))
+        .setSslSocketFactory(context.getSocketFactory())
+        .setTokenSource(() -> Files.readString(Path.of(arguments[4])))
+        .setEncoding(Encoding.valueOf(arguments[5].toUpperCase(Locale.ROOT)))
+        .setTask(arguments[9])
+        .setLocale(Locale.forLanguageTag("de-CH"))
+        .setAttributes(Map.of("app_version", "5.2.1", "device_class", "a+b%\u00e9"))
+        .setClock(new OffsetClock())
+        .setUseModelUrls(Boolean.parseBoolean(arguments[8]))
+        .setRequestTimeout(Duration.ofMillis(Long.parseLong(arguments[6])))
+        .setRetryTimeout(Duration.ofMillis(Long.parseLong(arguments[7])));
   }
 
   private static String runCommand(String[] words, String clientId) throws IOException {
     if (words[0].equals("clock")) {
       clockOffsetSeconds = Long.parseLong(words[1]);
       return "ok";
+    }
+    if (words[0].equals("frozen")) {
+      return "frozen " + sumFrozenBytes(client.getReference().getFrozenTensors());
+    }
+    if (words[0].equals("graph")) {
+      return "graph " + sumBytes(ByteBuffer.wrap(client.getGraph()));
     }
     if (words[0].equals("tasks")) {
       var reply = new StringBuilder("tasks");

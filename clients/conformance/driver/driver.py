@@ -1,5 +1,6 @@
 """Runs the Python client for the conformance suite. ../doc.go describes the protocol."""
 
+import os
 import sys
 import time
 from collections import Counter
@@ -10,6 +11,7 @@ from pathlib import Path
 from typing import Any, cast
 
 import numpy as np
+import safetensors.numpy
 
 import acfl
 
@@ -72,6 +74,43 @@ class PacedLearner(DistanceLearner):
         return self.metrics
 
 
+def read_external_tensors() -> acfl.Parameters:
+    path = os.environ.get("EXTERNAL_TENSORS")
+    return safetensors.numpy.load_file(path) if path else {}
+
+
+def sum_frozen_bytes(parameters: acfl.Parameters) -> int:
+    return sum(sum(values.tobytes()) for name, values in parameters.items() if name != "w")
+
+
+def select_model(url: str = "", target: str = "") -> str:
+    """Run the commands select and selected."""
+    losses: list[float] = []
+
+    def compute_loss(parameters: acfl.Parameters) -> float:
+        losses.append(1 + abs(float(parameters["w"].flat[0]) - float(target)))
+        return losses[-1]
+
+    path, tensors = Path(sys.argv[3], "published"), read_external_tensors()
+    model = (
+        acfl.select_model(
+            url,
+            path,
+            compute_loss,
+            locale="de-CH",
+            external_tensors=tensors,
+            ca_file=sys.argv[4],
+            retry_timeout=0.5,
+        )
+        if url
+        else acfl.load_selected_model(path, external_tensors=tensors)
+    )
+    if model is None:
+        return "selected none"
+    value, byte_sum = model.parameters["w"].flat[0], sum_frozen_bytes(model.parameters)
+    return f"selected {model.source} {model.group} {value:.2f} {len(losses)} {byte_sum}"
+
+
 class Driver:
     assignment: acfl.Assignment
     clock_offset = 0
@@ -85,6 +124,7 @@ class Driver:
             token=Path(sys.argv[5]).read_text,
             request_timeout=int(sys.argv[7]) / 1000,
             retry_timeout=int(sys.argv[8]) / 1000,
+            external_tensors=read_external_tensors(),
         )
 
     @cached_property
@@ -107,6 +147,12 @@ class Driver:
             is_open, path = "client" in vars(self), Path(sys.argv[3], "state")
             stored = self.client.load_deployment() if is_open else acfl.load_deployment(path)
             return f"deployed {stored.parameters['w'].flat[0] if stored else 'none'}"
+        if name in ("select", "selected"):
+            return select_model(*arguments)
+        if name == "frozen":
+            return f"frozen {sum_frozen_bytes(self.client.get_reference().parameters)}"
+        if name == "graph":
+            return f"graph {sum(self.client.get_graph())}"
         if name == "clock":
             self.clock_offset = int(arguments[0])
             return "ok"

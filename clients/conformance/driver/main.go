@@ -51,15 +51,16 @@ func getOptions() client.Options {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(require.Value(os.ReadFile(os.Args[4])))
 	return client.Options{
-		Endpoints:      strings.Split(os.Args[1], ","),
-		Task:           os.Args[10],
-		RootCAs:        roots,
-		Token:          func(context.Context) (string, error) { return string(require.Value(os.ReadFile(os.Args[5]))), nil },
-		Encoding:       api.Encoding(os.Args[6]),
-		AttemptTimeout: require.Value(time.ParseDuration(os.Args[7] + "ms")),
-		RetryTimeout:   require.Value(time.ParseDuration(os.Args[8] + "ms")),
-		CacheDirectory: os.Args[3],
-		UseModelURLs:   os.Args[9] == "true",
+		Endpoints:       strings.Split(os.Args[1], ","),
+		Task:            os.Args[10],
+		RootCAs:         roots,
+		Token:           func(context.Context) (string, error) { return string(require.Value(os.ReadFile(os.Args[5]))), nil },
+		Encoding:        api.Encoding(os.Args[6]),
+		AttemptTimeout:  require.Value(time.ParseDuration(os.Args[7] + "ms")),
+		RetryTimeout:    require.Value(time.ParseDuration(os.Args[8] + "ms")),
+		CacheDirectory:  os.Args[3],
+		UseModelURLs:    os.Args[9] == "true",
+		ExternalTensors: readExternalTensors(),
 	}
 }
 
@@ -82,6 +83,9 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 			return "deployed none", err
 		}
 		return fmt.Sprint("deployed ", state.Deployed.Parameters["w"][0]), nil
+	}
+	if strings.HasPrefix(command, "select") {
+		return selectModel(ctx, command)
 	}
 	if tokenCount, found := strings.CutPrefix(command, "measure "); found {
 		return measureRound(ctx, require.Value(strconv.Atoi(tokenCount)))
@@ -137,6 +141,11 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 			return "", err
 		}
 		return fmt.Sprint("round ", round.Receipt.Sequence, round.Assignment.NextUploadDelay.Seconds()), nil
+	case "frozen":
+		return fmt.Sprint("frozen ", sumFrozenBytes(d.cluster.GetReference())), nil
+	case "graph":
+		graph, err := d.cluster.GetGraph(ctx)
+		return fmt.Sprint("graph ", sumBytes(graph)), err
 	case "paced":
 		return d.runPacedRound(ctx, argument)
 	case "clock":

@@ -19,6 +19,7 @@ static char **arguments;
 static pthread_t main_thread;
 static acfl_client *client;
 static acfl_assignment *assignment;
+static acfl_tensor_list *external_tensors;
 static int64_t clock_offset_seconds;
 
 /* The context of the learners of all commands. */
@@ -134,19 +135,20 @@ static const char *compute_metrics(void *context, const acfl_model *model, const
   return enter_callback(behavior, "metrics");
 }
 
-static acfl_error *create_client(void) {
+static acfl_error *create_client(const char *endpoint_text, const char *state_directory, acfl_client **result) {
   const char *endpoints[MAX_WORD_COUNT];
-  char *endpoint_list = strdup(arguments[ENDPOINTS]);
+  char *endpoint_list = strdup(endpoint_text);
   const acfl_attribute attributes[] = {{"app_version", "5.2.1"}, {"device_class", "a+b%\xc3\xa9"}};
   acfl_options options = {
       .endpoint_count = split_text(endpoint_list, ",", endpoints),
       .endpoints = endpoints,
       .client_id = arguments[CLIENT_ID],
-      .state_directory = arguments[STATE_DIRECTORY],
+      .state_directory = state_directory,
       .task_name = arguments[TASK],
       .locale = "de-CH",
       .attribute_count = 2,
       .attributes = attributes,
+      .external_tensors = external_tensors ? *external_tensors : (acfl_tensor_list){0},
       .root_certificates = read_text(arguments[CA_FILE]),
       .encoding = arguments[ENCODING],
       .use_model_urls = strcmp(arguments[USE_MODEL_URLS], "true") == 0,
@@ -155,7 +157,7 @@ static acfl_error *create_client(void) {
       .get_token = get_token,
       .get_time_ms = get_time_ms,
   };
-  acfl_error *error = acfl_create_client(&options, &client);
+  acfl_error *error = acfl_create_client(&options, result);
   free(endpoint_list);
   return error;
 }
@@ -265,6 +267,76 @@ static acfl_error *resume_upload(void) {
   return error;
 }
 
+static void read_external_tensors(const char *path) {
+  static _Alignas(8) char content[MAX_TEXT_BYTES];
+  FILE *file = fopen(path, "rb");
+  require(file && !acfl_parse_tensors(content, fread(content, 1, sizeof content, file), &external_tensors), "a safetensors file");
+  fclose(file);
+}
+
+static long sum_bytes(const void *data, size_t byte_count) {
+  long sum = 0;
+  for (size_t index = 0; index < byte_count; index++) {
+    sum += ((const uint8_t *)data)[index];
+  }
+  return sum;
+}
+
+static long sum_frozen_bytes(acfl_tensor_list frozen) {
+  long sum = 0;
+  for (size_t index = 0; index < frozen.tensor_count; index++) {
+    sum += sum_bytes(frozen.tensors[index].data, frozen.tensors[index].byte_count);
+  }
+  return sum;
+}
+
+static acfl_error *print_frozen_tensors(void) {
+  acfl_task *task;
+  acfl_error *error = acfl_get_task(client, &task);
+  if (!error) {
+    printf("frozen %ld\n", sum_frozen_bytes(task->frozen));
+  }
+  acfl_free(task);
+  return error;
+}
+
+static acfl_error *print_graph(void) {
+  acfl_graph *graph;
+  acfl_error *error = acfl_get_graph(client, &graph);
+  if (!error) {
+    printf("graph %ld\n", sum_bytes(graph->data, graph->byte_count));
+  }
+  acfl_free(graph);
+  return error;
+}
+
+static const char *compute_candidate_loss(void *context, const acfl_model *model, const acfl_tensor_list *frozen, float *loss) {
+  sum_frozen_bytes(*frozen);
+  ((struct behavior *)context)->measurement_count++;
+  return compute_loss(context, model, loss);
+}
+
+/* Runs the commands select and selected. */
+static acfl_error *select_model(const char **words) {
+  char state_directory[MAX_TEXT_BYTES];
+  snprintf(state_directory, sizeof state_directory, "%s/published", arguments[STATE_DIRECTORY]);
+  acfl_client *selector;
+  require(!create_client(words[1] ? words[1] : arguments[ENDPOINTS], state_directory, &selector), "valid options");
+  struct behavior behavior = {.target = words[1] ? atof(words[2]) : 0};
+  acfl_selection *selection;
+  acfl_error *error =
+      words[1] ? acfl_select_model(selector, compute_candidate_loss, &behavior, &selection) : acfl_load_selected_model(selector, &selection);
+  acfl_free(selector);
+  if (!error && selection) {
+    printf("selected %s %" PRIu64 " %.2f %d %ld\n", selection->source, selection->group, get_values(&selection->model)[0],
+           behavior.measurement_count, sum_frozen_bytes(selection->frozen));
+  } else if (!error) {
+    printf("selected none\n");
+  }
+  acfl_free(selection);
+  return error;
+}
+
 static void *cancel_after_line(void *unused) {
   while (getchar() != '\n') {
   }
@@ -291,6 +363,9 @@ static acfl_error *run_command(const char **words) {
   if (strcmp(name, "check_in") == 0 || strcmp(name, "evaluate") == 0) return check_in(words[1]);
   if (strcmp(name, "upload") == 0) return upload_update(strtof(words[1], NULL), strtof(words[2], NULL));
   if (strcmp(name, "cancel") == 0) return run_cancelled_round(words);
+  if (strcmp(name, "select") == 0 || strcmp(name, "selected") == 0) return select_model(words);
+  if (strcmp(name, "frozen") == 0) return print_frozen_tensors();
+  if (strcmp(name, "graph") == 0) return print_graph();
   if (strcmp(name, "tasks") == 0) return list_tasks();
   if (strcmp(name, "deployed") == 0) return print_deployed_model();
   if (strcmp(name, "resume") == 0) return resume_upload();
@@ -324,10 +399,13 @@ int main(int argument_count, char **argument_values) {
   main_thread = pthread_self();
   /* The suite simulates a full disk with RLIMIT_FSIZE. */
   signal(SIGXFSZ, SIG_IGN);
+  if (getenv("EXTERNAL_TENSORS")) {
+    read_external_tensors(getenv("EXTERNAL_TENSORS"));
+  }
   for (char line[MAX_TEXT_BYTES]; fgets(line, sizeof line, stdin); fflush(stdout)) {
     const char *words[MAX_WORD_COUNT] = {0};
     split_text(line, " \n", words);
-    acfl_error *error = client ? NULL : create_client();
+    acfl_error *error = client ? NULL : create_client(arguments[ENDPOINTS], arguments[STATE_DIRECTORY], &client);
     if (error || (error = run_command(words))) {
       print_error(error);
     }
@@ -335,5 +413,6 @@ int main(int argument_count, char **argument_values) {
   }
   acfl_free(assignment);
   acfl_free(client);
+  acfl_free(external_tensors);
   return 0;
 }

@@ -3,9 +3,12 @@ package acfl;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.zip.GZIPInputStream;
 
 /** Buffer and stream operations that Android API level 26 lacks. */
@@ -26,6 +29,30 @@ final class Bytes {
 
   static ByteBuffer allocateBuffer(int length) {
     return ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  static ByteBuffer allocateDirectBuffer(int length) {
+    return ByteBuffer.allocateDirect(length).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Returns 64 lowercase hex digits. */
+  static String computeSha256(ByteBuffer content) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(content.duplicate());
+      return String.format("%064x", new BigInteger(1, digest.digest()));
+    } catch (NoSuchAlgorithmException error) {
+      throw new AssertionError("every platform has SHA-256", error);
+    }
+  }
+
+  /** Returns body if it has expectedDigest. */
+  static ByteBuffer verifySha256(ByteBuffer body, String expectedDigest) throws InvalidDataException {
+    String digest = computeSha256(body);
+    if (!digest.equals(expectedDigest)) {
+      throw new InvalidDataException("the body has SHA-256 %s, expected %s", digest, expectedDigest);
+    }
+    return body;
   }
 
   /** Returns a little-endian view of the bytes from begin to end. */

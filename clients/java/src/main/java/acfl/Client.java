@@ -57,7 +57,7 @@ public final class Client implements Closeable {
     checkInHeaders = options.buildHeaders();
     sender = new Sender(options);
     directory = new StateDirectory(stateDirectory);
-    taskCache = new TaskCache(directory, sender, options.taskPath);
+    taskCache = new TaskCache(directory, sender, options);
     outbox = new Outbox(directory, sender, clientId, clientPath, options.taskPath);
     versionFloor = new VersionFloor(directory);
     deployments = new DeploymentStore(directory);
@@ -130,6 +130,11 @@ public final class Client implements Closeable {
   /** Returns the reference, which is downloaded once for each task. */
   public Reference getReference() throws IOException {
     return runExclusively(taskCache::getReference);
+  }
+
+  /** Returns the task's ONNX graph for a {@link GraphRunner}. It is downloaded once. */
+  public byte[] getGraph() throws IOException {
+    return runExclusively(taskCache::getGraph);
   }
 
   /**

@@ -17,6 +17,7 @@ final class Endpoint {
 
   private final String baseUrl;
   private final boolean isLoopback;
+  private final boolean followsRedirects;
   private final SSLSocketFactory sslSocketFactory;
 
   Endpoint(String address, String taskPath, Options options) {
@@ -30,6 +31,7 @@ final class Endpoint {
     Arguments.checkArgument(
         isEncrypted || isLoopback || options.tokenSource == null,
         "endpoint %s would receive the token unencrypted; use https", address);
+    followsRedirects = options.followsRedirects;
     sslSocketFactory = options.sslSocketFactory;
   }
 
@@ -43,6 +45,7 @@ final class Endpoint {
     if (sslSocketFactory != null && connection instanceof HttpsURLConnection secure) {
       secure.setSSLSocketFactory(sslSocketFactory);
     }
+    ((HttpURLConnection) connection).setInstanceFollowRedirects(followsRedirects);
     return (HttpURLConnection) connection;
   }
 

@@ -203,7 +203,6 @@ final class Exchange implements Closeable {
 
   private void configureConnection(Request request, String token) throws IOException {
     connection.setRequestMethod(request.method());
-    connection.setInstanceFollowRedirects(false);
     connection.setUseCaches(false);
     connection.setRequestProperty("Connection", "close");
     connection.setRequestProperty("User-Agent", "acfl-java");

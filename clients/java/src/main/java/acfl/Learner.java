@@ -9,6 +9,9 @@ import java.util.Map;
  * return the model's own arrays. The methods that return a loss must not change the model.
  */
 public interface Learner {
+  /** Is a round's first call. It is repeated if the cluster has replaced the task. */
+  default void setTask(Task task) {}
+
   /** Replaces the model's tensors. frozen is the same for all models of a task. */
   void loadParameters(Map<String, float[]> parameters, Map<String, Tensor> frozen);
 

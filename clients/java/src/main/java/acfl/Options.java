@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -11,7 +12,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import javax.net.ssl.SSLSocketFactory;
 
-/** The settings of a {@link Client}, which reads them once, when it is created. */
+/** The settings of a {@link Client} or a {@link ModelSelector}, which reads them once, when it is created. */
 public final class Options {
   /** Supplies a JWT whose subject is the client's ID. */
   public interface TokenSource {
@@ -32,6 +33,8 @@ public final class Options {
   boolean usesModelUrls;
   Locale locale;
   String attributes = "";
+  Map<String, Tensor> externalTensors = Collections.emptyMap();
+  boolean followsRedirects;
   Clock clock = Clock.systemUTC();
   Duration requestTimeout = Duration.ofSeconds(15);
   Duration retryTimeout = Duration.ofMinutes(2);
@@ -98,6 +101,15 @@ public final class Options {
     return this;
   }
 
+  /**
+   * Sets the frozen tensors that the app ships, such as those of {@link Tensor#mapFile}. They must
+   * not change. The task's digests are checked before any training, and other names are ignored.
+   */
+  public Options setExternalTensors(Map<String, Tensor> tensors) {
+    externalTensors = new HashMap<>(tensors);
+    return this;
+  }
+
   /** Sets the clock of deferrals and refreshes. The default is the system's. */
   public Options setClock(Clock clock) {
     this.clock = clock;
@@ -114,6 +126,13 @@ public final class Options {
   public Options setRetryTimeout(Duration timeout) {
     retryTimeout = validateTimeout("retryTimeout", timeout, Duration.ZERO);
     return this;
+  }
+
+  /** Returns the settings of connections, without the token and the task. */
+  Options copyForStaticHost() {
+    var copy = new Options(endpoints.toArray(new String[0])).setSslSocketFactory(sslSocketFactory);
+    copy.followsRedirects = true;
+    return copy.setRequestTimeout(requestTimeout).setRetryTimeout(retryTimeout);
   }
 
   Map<String, String> buildHeaders() {

@@ -5,13 +5,10 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigInteger;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 
@@ -97,7 +94,7 @@ final class Outbox {
     headers.put("Acfl-Ticket", entry.ticket);
     headers.put("Acfl-Example-Count", Integer.toString(entry.exampleCount));
     String path =
-        clientPath + "/updates/" + entry.sequence + "?sha256=" + computeDigest(entry.body);
+        clientPath + "/updates/" + entry.sequence + "?sha256=" + Bytes.computeSha256(ByteBuffer.wrap(entry.body));
     try {
       Acknowledgment acknowledgment =
           sender.sendRequest(
@@ -121,15 +118,6 @@ final class Outbox {
         removeUpdate(entry.sequence);
       }
       throw refusal;
-    }
-  }
-
-  private static String computeDigest(byte[] body) {
-    try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(body);
-      return String.format(Locale.ROOT, "%064x", new BigInteger(1, digest));
-    } catch (NoSuchAlgorithmException error) {
-      throw new AssertionError("every platform has SHA-256", error);
     }
   }
 

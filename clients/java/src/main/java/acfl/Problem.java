@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** A reply other than 2xx, and the rules for it. code is empty for a proxy's transient error. */
-record Problem(int status, String code, String detail, long nextUploadSeconds) {
+record Problem(int status, String code, String detail, long nextUploadSeconds, String requestId) {
   static final String TASK_MISMATCH = "task_mismatch";
 
   // This client sends only complete bodies, so truncated_body always means a failed transfer.
@@ -14,7 +14,7 @@ record Problem(int status, String code, String detail, long nextUploadSeconds) {
       Arrays.asList("body_timeout", "overloaded", "rate_limited", "truncated_body", "unavailable");
 
   Problem(int status, String code, String detail) {
-    this(status, code, detail, 0);
+    this(status, code, detail, 0, "");
   }
 
   static Problem readReply(Exchange reply) {
@@ -27,7 +27,8 @@ record Problem(int status, String code, String detail, long nextUploadSeconds) {
             status,
             code,
             json.hasField("detail") ? json.getField("detail", String.class) : "",
-            json.hasField("next_upload_s") ? json.getField("next_upload_s", Long.class) : 0);
+            json.hasField("next_upload_s") ? json.getField("next_upload_s", Long.class) : 0,
+            json.hasField("request_id") ? json.getField("request_id", String.class) : "");
       }
     } catch (IOException error) {
       Client.LOGGER.fine("the reply with status " + status + " is not a node's: " + error);
@@ -98,6 +99,7 @@ record Problem(int status, String code, String detail, long nextUploadSeconds) {
 
   @Override
   public String toString() {
-    return (code + " (HTTP " + status + "): " + detail).trim();
+    String suffix = requestId.isEmpty() ? "" : " (request ID " + requestId + ")";
+    return (code + " (HTTP " + status + "): " + detail).trim() + suffix;
   }
 }

@@ -3,9 +3,7 @@ package acfl;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.FloatBuffer;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** A task's immutable data: the initial model, the frozen tensors and the signature's sketch. */
@@ -50,24 +48,6 @@ public final class Reference {
         }
       }
     }
-  }
-
-  static Map<String, Tensor> parseFrozenTensors(Task task, ByteBuffer body)
-      throws InvalidDataException {
-    TensorFile frozenFile = TensorFile.parseBody(body);
-    Map<String, Tensor> tensors = new LinkedHashMap<>();
-    for (TensorSchema schema : task.tensors()) {
-      if (!schema.isTrainable()) {
-        Tensor tensor = frozenFile.getTensor(schema.name());
-        if (!tensor.getShape().equals(schema.shape())) {
-          throw new InvalidDataException(
-              "tensor %s has shape %s, expected %s",
-              schema.name(), tensor.getShape(), schema.shape());
-        }
-        tensors.put(schema.name(), tensor);
-      }
-    }
-    return Collections.unmodifiableMap(tensors);
   }
 
   boolean hasSameContent(Reference other) {

@@ -9,12 +9,14 @@ public final class RefusedException extends IOException {
 
   private final int status;
   private final String code;
+  private final String requestId;
   private final Duration nextUploadDelay;
 
   RefusedException(Problem problem) {
     super(problem.toString());
     status = problem.status();
     code = problem.code();
+    requestId = problem.requestId();
     nextUploadDelay = Duration.ofSeconds(problem.nextUploadSeconds());
   }
 
@@ -26,6 +28,11 @@ public final class RefusedException extends IOException {
   /** Returns an error code of the HTTP API. */
   public String getCode() {
     return code;
+  }
+
+  /** Returns the ID under which the node has logged the request, or the empty string. */
+  public String getRequestId() {
+    return requestId;
   }
 
   /** Returns the time until the next round if the refusal is a deferral, and otherwise zero. */

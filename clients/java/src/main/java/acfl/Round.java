@@ -78,7 +78,7 @@ final class Round {
     }
     Reference reference = client.getReference();
     incumbent = deployments.loadDeployment(client.getTask());
-    learner.setTask(reference, getDeployedModel());
+    learner.setTask(client.getTask(), reference, getDeployedModel());
     if (answer != null) {
       return null;
     }

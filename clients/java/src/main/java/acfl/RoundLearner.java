@@ -35,7 +35,8 @@ final class RoundLearner {
     }
   }
 
-  void setTask(Reference reference, Model deployedModel) {
+  void setTask(Task task, Reference reference, Model deployedModel) {
+    learner.setTask(task);
     this.reference = reference;
     this.deployedModel = deployedModel;
     loadedModel = null;

@@ -12,6 +12,7 @@ import java.util.Map;
  * @param maxAbsoluteValue the largest magnitude that the cluster accepts in a tensor
  * @param clientConfig the operator's JSON value: a Map, List, String, Long, Double, Boolean or null
  * @param metrics the names that {@link Learner#computeMetrics} may return
+ * @param graphSha256 the digest of {@link Client#getGraph}, or empty if the task has no graph
  */
 public record Task(
     String id,
@@ -20,11 +21,12 @@ public record Task(
     double maxAbsoluteValue,
     Object clientConfig,
     long settingsVersion,
-    List<String> metrics) {
+    List<String> metrics,
+    String graphSha256) {
   // Fits the four header entries of a packed tensor with the longest name.
   private static final int MAX_HEADER_BYTES_PER_TENSOR = 8192;
 
-  /** Creates a task without metrics. */
+  /** Creates a task without metrics or a graph. */
   public Task(
       String id,
       List<TensorSchema> tensors,
@@ -34,23 +36,20 @@ public record Task(
       long settingsVersion) {
     this(
         id, tensors, signatureSize, maxAbsoluteValue, clientConfig, settingsVersion,
-        Collections.emptyList());
+        Collections.emptyList(), "");
   }
 
   static Task parseBody(ByteBuffer body) throws InvalidDataException {
     JsonObject json = Json.parseObject(body);
-    List<TensorSchema> tensors = new ArrayList<>();
-    for (Object tensor : json.getList("tensors", Object.class)) {
-      tensors.add(TensorSchema.parseJson(JsonObject.wrapValue(tensor)));
-    }
     return new Task(
         json.getField("task_id", String.class),
-        Collections.unmodifiableList(tensors),
+        TensorSchema.parseList(json),
         json.getField("signature_size", Long.class).intValue(),
         json.getObject("limits").getField("max_absolute_value", Number.class).doubleValue(),
         json.fields().get("client_config"),
         json.getField("settings_version", Long.class),
-        json.hasField("metrics") ? json.getList("metrics", String.class) : Collections.emptyList());
+        json.hasField("metrics") ? json.getList("metrics", String.class) : Collections.emptyList(),
+        json.hasField("graph") ? json.getObject("graph").getField("sha256", String.class) : "");
   }
 
   /** Returns the tensors that a parameter map holds. */

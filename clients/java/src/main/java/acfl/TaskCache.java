@@ -15,6 +15,7 @@ final class TaskCache {
   private static final String TASK_FILE = "task";
   private static final String TASK_PATH = "/v1/task";
   private static final String FROZEN_FILE = "frozen";
+  private static final String GRAPH_FILE = "graph";
   private static final String REFERENCE_FILE = "reference";
   private static final String REFERENCE_PATH =
       TASK_PATH + "/reference?form=compact&compression=planes";
@@ -27,16 +28,18 @@ final class TaskCache {
   private final Sender sender;
   // The key of TASK_FILE. An app with a new base model could not check in with the old reference.
   private final String taskPath;
+  private final FrozenTensors frozenTensors;
   // Both are null, or both are set.
   private Task task;
   private Reference reference;
   // False if reference is from files of release 0.3.0 or older, which can hold another task's body.
   private boolean isVerified;
 
-  TaskCache(StateDirectory directory, Sender sender, String taskPath) {
+  TaskCache(StateDirectory directory, Sender sender, Options options) {
     this.directory = directory;
     this.sender = sender;
-    this.taskPath = taskPath;
+    taskPath = options.taskPath;
+    frozenTensors = new FrozenTensors(options.externalTensors);
   }
 
   Task getTask() throws IOException {
@@ -48,12 +51,32 @@ final class TaskCache {
     if (reference == null) {
       try {
         loadReference(loadBody(TASK_FILE, taskPath, Task::parseBody), false);
-      } catch (InvalidDataException cacheMiss) {
-        // The stored task may be outdated, and would then not match a reference downloaded now.
+      } catch (InvalidDataException | IllegalArgumentException cacheMiss) {
+        // The stored task may be outdated, and would then not match a reference downloaded now,
+        // or the external tensors of an updated app.
         loadReference(downloadTask(sender), true);
       }
     }
     return reference;
+  }
+
+  /** Continues with a task that has replaced the stored one. */
+  byte[] getGraph() throws IOException {
+    String storedDigest = getTask().graphSha256();
+    if (!storedDigest.isEmpty()) {
+      try {
+        return loadBody(GRAPH_FILE, storedDigest, Bytes::copyBuffer);
+      } catch (InvalidDataException cacheMiss) {
+        Client.LOGGER.fine("downloading the graph: " + cacheMiss.getMessage());
+      }
+    }
+    loadReference(downloadTask(sender), true);
+    String digest = task.graphSha256();
+    if (digest.isEmpty()) {
+      throw new IllegalStateException("the task has no graph; create it with acfl task create --graph");
+    }
+    Download.Decoder<byte[]> decoder = body -> Bytes.copyBuffer(Bytes.verifySha256(body, digest));
+    return downloadBody(sender, GRAPH_FILE, digest, TASK_PATH + "/graph", reply -> verifyReplyTask(task, reply), decoder);
   }
 
   /** Replaces an unverified reference. A signature from a wrong one is refused. */
@@ -133,12 +156,14 @@ final class TaskCache {
 
   private Map<String, Tensor> loadFrozenTensors(Task source, boolean mayDownload)
       throws IOException {
-    if (source.listTrainableTensors().size() == source.tensors().size()) {
-      return Collections.emptyMap();
+    frozenTensors.verifyExternalTensors(source);
+    if (!FrozenTensors.requiresDownload(source)) {
+      return frozenTensors.collectTensors(source, null);
     }
+    boolean hasExternalTensors = source.tensors().stream().anyMatch(TensorSchema::isExternal);
     String key = selectStoredKey(FROZEN_FILE, source, mayDownload);
     Download.Decoder<Map<String, Tensor>> decoder =
-        body -> Reference.parseFrozenTensors(source, body);
+        body -> frozenTensors.collectTensors(source, body);
     try {
       return loadBody(FROZEN_FILE, key, decoder);
     } catch (InvalidDataException cacheMiss) {
@@ -151,7 +176,7 @@ final class TaskCache {
           sender,
           FROZEN_FILE,
           key,
-          TASK_PATH + "/frozen",
+          TASK_PATH + (hasExternalTensors ? "/frozen?external=omit" : "/frozen"),
           reply -> verifyReplyTask(source, reply),
           decoder);
     }

@@ -68,8 +68,7 @@ record TensorFile(JsonObject header, ByteBuffer data) {
         elements.limit() / Short.BYTES,
         output -> {
           for (int index = 0; index < output.length; index++) {
-            short bits = elements.getShort(Short.BYTES * index);
-            output[index] = isF16 ? decodeF16(bits) : Float.intBitsToFloat(bits << 16);
+            output[index] = decodeHalf(elements.getShort(Short.BYTES * index), isF16);
           }
         });
   }
@@ -92,6 +91,11 @@ record TensorFile(JsonObject header, ByteBuffer data) {
             }
           }
         });
+  }
+
+  /** Decodes an F16 or a BF16 value. */
+  static float decodeHalf(short bits, boolean isF16) {
+    return isF16 ? decodeF16(bits) : Float.intBitsToFloat(bits << 16);
   }
 
   private static float decodeF16(short bits) {

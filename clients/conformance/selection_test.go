@@ -1,0 +1,230 @@
+package conformance
+
+import (
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func init() {
+	for name, check := range map[string]func(*staticHost){
+		"candidates": checkCandidates, "device_rule": checkSelectionRule, "older_manifest": checkOlderManifest,
+		"withdrawal": checkWithdrawal, "no_data": checkSelectionWithoutData, "invalid_files": checkInvalidFiles,
+		"frozen_tensors": checkPublishedFrozenTensors,
+	} {
+		suites["constant_model"].scenarios["selection_"+name] = func(_ *testing.T, d *device) { check(startStaticHost(d)) }
+	}
+}
+
+// staticHost serves a published directory through the device's proxy, and never reaches a node. A model is one value, which
+// is 0 in the initial one.
+type staticHost struct {
+	*device
+	directory string
+	manifest  api.Manifest
+}
+
+func startStaticHost(d *device) *staticHost {
+	h := &staticHost{device: d, directory: d.t.TempDir()}
+	require.NoError(d.t, os.Mkdir(filepath.Join(h.directory, api.ModelDirectoryName), 0o700))
+	h.manifest = api.Manifest{
+		FormatVersion: api.ManifestFormatVersion, TaskID: "first", Initial: h.writeModel(0),
+		Tensors: []api.TensorSchema{{Name: "w", DType: "F32", Shape: []int{1}, Trainable: true}},
+		Groups:  []api.PublishedGroup{}, Successors: map[uint64]uint64{}, Locales: map[string][]uint64{"": {}}, Withdrawals: []api.Withdrawal{},
+	}
+	files := http.StripPrefix("/published", http.FileServer(http.Dir(h.directory)))
+	d.injectPersistentFault(kindDownload, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		if request := fmt.Sprint(r.URL, r.Header); strings.Contains(request, "Authorization") || strings.Contains(request, "Acfl-") {
+			d.t.Errorf("the request %s has a token or a header of the API", request)
+		}
+		files.ServeHTTP(w, r)
+	})
+	d.t.Cleanup(func() { d.requireMaxAttemptCount(kindCheckIn, 0) })
+	return h
+}
+
+func (h *staticHost) getPath(file api.File) string {
+	return filepath.Join(h.directory, api.ModelDirectoryName, file.GetName())
+}
+
+func (h *staticHost) writeFile(body []byte) api.File {
+	file := api.DescribeFile(body)
+	require.NoError(h.t, os.WriteFile(h.getPath(file), body, 0o600))
+	return file
+}
+
+func (h *staticHost) writeModel(value float32) api.File {
+	var builder tensor.Builder
+	builder.AddFloats("w", []int{1}, []float32{value}, tensor.F32)
+	return h.writeFile(builder.Encode())
+}
+
+// publishModels writes the next manifest. Group N has the Nth value, and the entry "eSEQUENCE". The locale "" lists all groups.
+func (h *staticHost) publishModels(values ...float32) {
+	h.manifest.Sequence++
+	h.manifest.Groups, h.manifest.Locales[""] = []api.PublishedGroup{}, []uint64{}
+	for index, value := range values {
+		group := api.PublishedGroup{ID: uint64(index + 1), Entry: fmt.Sprint("e", h.manifest.Sequence), Model: h.writeModel(value)}
+		h.manifest.Groups, h.manifest.Locales[""] = append(h.manifest.Groups, group), append(h.manifest.Locales[""], group.ID)
+	}
+	h.writeManifest(require.Value(json.Marshal(h.manifest)))
+}
+
+func (h *staticHost) writeManifest(body []byte) {
+	require.NoError(h.t, os.WriteFile(filepath.Join(h.directory, api.ManifestFileName), body, 0o600))
+}
+
+func (h *staticHost) formatCommand(target string) string {
+	return fmt.Sprintf("select %s/published %s", h.URL, target)
+}
+
+// requireSelection selects the model that is nearest to target. expected is "SOURCE GROUP VALUE CALL_COUNT".
+func (h *staticHost) requireSelection(target, expected string) {
+	h.t.Helper()
+	h.requireReply(h.formatCommand(target), "selected "+expected+" 0")
+}
+
+// requireStoredModel restarts the driver. expected is "SOURCE GROUP VALUE".
+func (h *staticHost) requireStoredModel(expected string) {
+	h.t.Helper()
+	h.killDriver()
+	count := len(h.listAttempts(kindDownload))
+	h.requireReply("selected", "selected "+expected+" 0 0")
+	h.requireMaxAttemptCount(kindDownload, count)
+}
+
+func checkCandidates(h *staticHost) {
+	h.requireReply("selected", "selected none")
+	h.publishModels()
+	h.requireSelection("6", "initial 0 0.00 0")
+	// The locale de-CH falls back to "de". Only the first four of its groups are tried.
+	h.manifest.Locales["de"], h.manifest.Locales["d"] = []uint64{2, 3, 5, 4, 6}, []uint64{6}
+	h.publishModels(1, 2, 3, 4, 5, 6)
+	h.requireSelection("6", "served 5 5.00 5")
+	h.requireStoredModel("incumbent 5 5.00")
+	h.requireSelection("6", "incumbent 5 5.00 0")
+	require.True(h.t, h.countDownloads(".safetensors") == 5, "the client has downloaded a file twice, or one of another locale")
+
+	// The successor of its own group is a candidate although the locale lacks it.
+	h.manifest.Locales["de-ch"], h.manifest.Successors[5] = []uint64{2}, 1
+	h.publishModels(5.5, 2)
+	h.requireSelection("6", "served 1 5.50 3")
+	require.True(h.t, h.listAttempts(kindDownload)[0].Header.Get("Cache-Control") == "no-cache", "a cache may answer for the manifest")
+}
+
+func checkSelectionRule(h *staticHost) {
+	h.publishModels(-1)
+	h.requireSelection("100", "initial 0 0.00 2")
+	h.publishModels(50)
+	h.requireSelection("100", "served 1 50.00 2")
+	// A loss that is 0.8% higher is tolerated only from the device's own group, and only once.
+	h.publishModels(50, 49.625)
+	h.requireSelection("100", "incumbent 1 50.00 3")
+	h.publishModels(49.6)
+	h.requireSelection("100", "served 1 49.60 3")
+	h.killDriver()
+	h.publishModels(49.2)
+	h.requireSelection("100", "incumbent 1 49.60 3")
+	// The device's data has changed.
+	h.publishModels(49)
+	h.requireSelection("0", "initial 0 0.00 3")
+	h.requireStoredModel("initial 0 0.00")
+}
+
+func checkOlderManifest(h *staticHost) {
+	h.publishModels(2)
+	older := require.Value(json.Marshal(h.manifest))
+	h.publishModels(1)
+	h.requireSelection("2", "served 1 1.00 2")
+	h.killDriver()
+	h.writeManifest(older)
+	h.requireSelection("2", "incumbent 1 1.00 0")
+	// No model of an earlier task is a candidate.
+	h.manifest.TaskID = "second"
+	h.publishModels(0.5)
+	h.requireSelection("2", "served 1 0.50 2")
+}
+
+func checkWithdrawal(h *staticHost) {
+	h.publishModels(2)
+	h.requireSelection("2", "served 1 2.00 2")
+	h.manifest.Withdrawals = []api.Withdrawal{{After: "e1", Last: "e2"}}
+	h.publishModels(1)
+	h.requireSelection("2", "incumbent 1 2.00 3")
+	// The withdrawal outlasts a failed download.
+	h.manifest.Withdrawals[0] = api.Withdrawal{After: "e0", Last: "e1"}
+	h.publishModels(1)
+	require.NoError(h.t, os.Remove(h.getPath(h.manifest.Groups[0].Model)))
+	h.requireError(h.formatCommand("2"), "404")
+	h.requireStoredModel("initial 0 0.00")
+	h.writeModel(1)
+	h.requireSelection("2", "served 1 1.00 2")
+}
+
+// checkSelectionWithoutData requires that the unchecked model is checked once the device has data.
+func checkSelectionWithoutData(h *staticHost) {
+	h.publishModels(3)
+	h.requireSelection("NaN", "served 1 3.00 1")
+	h.requireSelection("NaN", "incumbent 1 3.00 1")
+	h.requireSelection("1", "initial 0 0.00 2")
+	require.True(h.t, h.countDownloads(".safetensors") == 2, "the client has downloaded its incumbent again")
+}
+
+func checkInvalidFiles(h *staticHost) {
+	h.publishModels(1)
+	h.requireSelection("2", "served 1 1.00 2")
+	other := require.Value(os.ReadFile(h.getPath(h.writeModel(2.5))))
+	h.publishModels(2)
+	require.NoError(h.t, os.WriteFile(h.getPath(h.manifest.Groups[0].Model), other, 0o600))
+	h.requireError(h.formatCommand("2"), "SHA-256")
+	valid := string(require.Value(json.Marshal(h.manifest)))
+	for expectedText, body := range map[string]string{
+		"":               "<html>a captive portal</html>",
+		"format_version": strings.Replace(valid, `"format_version":1`, `"format_version":2`, 1),
+		"sha256":         strings.Replace(valid, h.manifest.Groups[0].Model.SHA256, "../manifest.json#", 1),
+	} {
+		h.writeManifest([]byte(body))
+		h.requireError(h.formatCommand("2"), expectedText)
+	}
+	h.requireStoredModel("incumbent 1 1.00")
+
+	// The files of earlier models do not accumulate.
+	countFiles := func() (count int) {
+		require.NoError(h.t, fs.WalkDir(os.DirFS(h.stateDirectory), ".", func(_ string, _ fs.DirEntry, err error) error {
+			count++
+			return err
+		}))
+		return count
+	}
+	fileCount := countFiles()
+	h.publishModels(2, 3, 4)
+	h.requireSelection("2", "served 1 2.00 5")
+	h.requireStoredModel("incumbent 1 2.00")
+	require.True(h.t, countFiles() <= fileCount, "the state has %d files, expected at most %d", countFiles(), fileCount)
+}
+
+func checkPublishedFrozenTensors(h *staticHost) {
+	var builder tensor.Builder
+	builder.AddBytes("vocabulary", []byte(frozenData))
+	h.manifest.Frozen = new(h.writeFile(builder.Encode()))
+	h.manifest.Tensors = append(h.manifest.Tensors,
+		api.TensorSchema{Name: "vocabulary", DType: "U8", Shape: []int{len(frozenData)}},
+		api.TensorSchema{Name: "base", DType: "U8", Shape: []int{len(baseData)}, SHA256: api.ComputeSHA256([]byte(baseData))})
+	h.publishModels(1)
+	h.shipTensor("base", newByteTensor(strings.ToUpper(baseData)))
+	h.requireError(h.formatCommand("1"), "another base model")
+	h.shipTensor("base", newByteTensor(baseData))
+	byteSum := sumBytes(baseData + frozenData)
+	h.requireReply(h.formatCommand("1"), fmt.Sprint("selected served 1 1.00 2 ", byteSum))
+	h.requireReply("selected", fmt.Sprint("selected incumbent 1 1.00 0 ", byteSum))
+	h.requireNoStoredCopy(baseData)
+}

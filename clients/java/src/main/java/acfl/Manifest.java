@@ -1,0 +1,103 @@
+package acfl;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** The manifest.json of a published directory. */
+final class Manifest {
+  static final int MAX_BYTES = 16 << 20;
+  private static final long FORMAT_VERSION = 1;
+
+  /** An immutable file of the directory. */
+  record File(String sha256, long byteCount) {
+    static File parseJson(JsonObject json) throws InvalidDataException {
+      // The digest becomes a part of a URL and of a file name.
+      String sha256 = json.getField("sha256", String.class);
+      if (!sha256.matches("[0-9a-f]{64}")) {
+        throw new InvalidDataException("sha256 is \"%.80s\", expected 64 hex digits", sha256);
+      }
+      return new File(sha256, json.getField("bytes", Long.class));
+    }
+  }
+
+  /** One published model of a group. */
+  record Group(long id, String entry, File model) {
+    static Group parseJson(JsonObject json) throws InvalidDataException {
+      return new Group(
+          json.getField("id", Long.class), json.getField("entry", String.class), File.parseJson(json.getObject("model")));
+    }
+
+    String encodeJson() {
+      return "{\"id\":" + id + ",\"entry\":" + Json.quoteString(entry)
+          + ",\"model\":{\"sha256\":\"" + model.sha256 + "\",\"bytes\":" + model.byteCount + "}}";
+    }
+  }
+
+  // Has only the ID and the tensors.
+  final Task task;
+  final long sequence;
+  final File initial;
+  // Null if the task has no frozen tensor to download.
+  final File frozen;
+  final byte[] body;
+  private final JsonObject json;
+  private final Map<Long, Group> groups = new HashMap<>();
+
+  Manifest(ByteBuffer content) throws InvalidDataException {
+    body = Bytes.copyBuffer(content);
+    json = Json.parseObject(content);
+    long formatVersion = json.getField("format_version", Long.class);
+    if (formatVersion != FORMAT_VERSION) {
+      throw new InvalidDataException(
+          "the manifest has format_version %d, expected %d; upgrade the library", formatVersion, FORMAT_VERSION);
+    }
+    task = new Task(json.getField("task_id", String.class), TensorSchema.parseList(json), 0, 0, null, 0);
+    sequence = json.getField("sequence", Long.class);
+    initial = File.parseJson(json.getObject("initial"));
+    frozen = FrozenTensors.requiresDownload(task) ? File.parseJson(json.getObject("frozen")) : null;
+    for (Object value : json.getList("groups", Object.class)) {
+      Group group = Group.parseJson(JsonObject.wrapValue(value));
+      groups.put(group.id, group);
+    }
+  }
+
+  boolean isWithdrawn(String entry) throws InvalidDataException {
+    for (Object value : json.getList("withdrawals", Object.class)) {
+      JsonObject range = JsonObject.wrapValue(value);
+      if (range.getField("after", String.class).compareTo(entry) < 0
+          && entry.compareTo(range.getField("last", String.class)) <= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns groupId itself unless that group was merged or retired. */
+  long findSuccessor(long groupId) throws InvalidDataException {
+    JsonObject successors = json.getObject("successors");
+    String key = Long.toString(groupId);
+    return successors.hasField(key) ? successors.getField(key, Long.class) : groupId;
+  }
+
+  /** Returns up to maxCount groups for locale, which may be null, and then the group ownId. */
+  List<Group> listCandidates(Locale locale, int maxCount, long ownId) throws InvalidDataException {
+    JsonObject locales = json.getObject("locales");
+    String key = locale == null ? "" : locale.toLanguageTag().toLowerCase(Locale.ROOT);
+    while (!key.isEmpty() && !locales.hasField(key)) {
+      key = key.substring(0, Math.max(0, key.lastIndexOf('-')));
+    }
+    List<Long> ranking = locales.getList(key, Long.class);
+    Set<Long> ids = new LinkedHashSet<>(ranking.subList(0, Math.min(maxCount, ranking.size())));
+    ids.add(ownId);
+    ids.retainAll(groups.keySet());
+    List<Group> candidates = new ArrayList<>();
+    ids.forEach(id -> candidates.add(groups.get(id)));
+    return candidates;
+  }
+}

@@ -1,0 +1,218 @@
+package acfl;
+
+import acfl.RoundResult.ModelSource;
+import acfl.SelectionStore.State;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Selects a device's model from the output of "acfl model publish", on any static host. It needs no
+ * token and no node, and sends nothing about the device's data. Calls block and run one at a time.
+ */
+public final class ModelSelector implements Closeable {
+  // A static host cannot say whether its error is transient, and the stored model serves meanwhile.
+  private static final int ATTEMPTS_PER_ENDPOINT = 3;
+
+  private final Sender sender;
+  private final StateDirectory directory;
+  private final SelectionStore store;
+  private final FrozenTensors frozenTensors;
+  private final Locale locale;
+  private int maxCandidateCount = 4;
+
+  /**
+   * Locks stateDirectory, which must not be that of a Client. It does not use the network.
+   *
+   * @param options its endpoints are the URLs of the published directory. Its locale, external
+   *     tensors, socket factory and timeouts apply.
+   */
+  public ModelSelector(Path stateDirectory, Options options) throws IOException {
+    sender = new Sender(options.copyForStaticHost()).limitAttempts(ATTEMPTS_PER_ENDPOINT * options.endpoints.size());
+    locale = options.locale;
+    frozenTensors = new FrozenTensors(options.externalTensors);
+    directory = new StateDirectory(stateDirectory);
+    store = new SelectionStore(directory, sender);
+  }
+
+  /** Sets the number of the locale's groups whose models are tried. The default is 4. */
+  public synchronized ModelSelector setMaxCandidateCount(int count) {
+    Arguments.checkArgument(count > 0, "count is %d, expected at least 1", count);
+    maxCandidateCount = count;
+    return this;
+  }
+
+  /**
+   * Tries the published models for the locale that are new, applies the device rule, and stores the
+   * result. After an exception, getSelectedModel returns the model to use.
+   *
+   * @param lossFunction returns the mean loss on all of the device's data, or NaN if it has none
+   */
+  public synchronized PublishedModel selectModel(ToDoubleFunction<PublishedModel> lossFunction) throws IOException {
+    try {
+      Manifest manifest = downloadManifest();
+      State stored = store.loadState();
+      // The edges of a CDN lag, so an older manifest is no error.
+      boolean isOlder = stored != null && manifest.sequence < stored.manifest().sequence;
+      var selection = new Selection(isOlder ? stored.manifest() : manifest, stored, store::getBody);
+      // A withdrawal must outlast a failed download.
+      store.saveState(selection.state);
+      return isOlder ? selection.getStoredModel() : selection.selectModel(lossFunction);
+    } catch (UncheckedIOException storageFailure) {
+      throw storageFailure.getCause();
+    } finally {
+      deleteUnusedFiles();
+    }
+  }
+
+  /** Returns the stored model without a request. It is empty before the first selection. */
+  public synchronized Optional<PublishedModel> getSelectedModel() throws IOException {
+    try {
+      State stored = store.loadState();
+      return stored == null
+          ? Optional.empty()
+          : Optional.of(new Selection(stored.manifest(), stored, this::requireStoredBody).getStoredModel());
+    } catch (UncheckedIOException storageFailure) {
+      throw storageFailure.getCause();
+    }
+  }
+
+  /** Releases the state directory. */
+  @Override
+  public synchronized void close() throws IOException {
+    directory.close();
+  }
+
+  private Manifest downloadManifest() throws IOException {
+    return sender.sendRequest(
+        new Request("GET", "/manifest.json", Collections.singletonMap("Cache-Control", "no-cache"), null),
+        reply -> {
+          var body = new ByteArrayOutputStream();
+          reply.copyBody(Manifest.MAX_BYTES, (chunk, length) -> body.write(chunk, 0, length));
+          return new Manifest(ByteBuffer.wrap(body.toByteArray()));
+        });
+  }
+
+  private ByteBuffer requireStoredBody(Manifest.File file) throws IOException {
+    ByteBuffer body = store.findBody(file);
+    if (body == null) {
+      throw new IOException("the stored file " + file.sha256() + " is absent or damaged; call selectModel");
+    }
+    return body;
+  }
+
+  private void deleteUnusedFiles() {
+    try {
+      store.deleteUnusedFiles();
+    } catch (IOException | UncheckedIOException error) {
+      Client.LOGGER.warning("leaving unused downloads: " + error);
+    }
+  }
+
+  private interface BodySource {
+    ByteBuffer getBody(Manifest.File file) throws IOException;
+  }
+
+  /** The models of one manifest. */
+  private final class Selection {
+    private final Manifest manifest;
+    private final Map<String, Tensor> frozen;
+    private final ByteBuffer initialBody;
+    // The stored state, without an incumbent that is of another task, withdrawn or damaged.
+    private final State state;
+
+    /** stored may be null. */
+    Selection(Manifest manifest, State stored, BodySource source) throws IOException {
+      this.manifest = manifest;
+      frozenTensors.verifyExternalTensors(manifest.task);
+      frozen = frozenTensors.collectTensors(manifest.task, manifest.frozen == null ? null : source.getBody(manifest.frozen));
+      initialBody = source.getBody(manifest.initial);
+      Manifest.Group incumbent = stored == null ? null : stored.incumbent();
+      boolean isValid =
+          stored != null
+              && stored.manifest().task.id().equals(manifest.task.id())
+              && (incumbent == null || (!manifest.isWithdrawn(incumbent.entry()) && store.findBody(incumbent.model()) != null));
+      state = isValid ? new State(manifest, incumbent, stored.excess(), stored.triedDigests()) : State.createInitial(manifest);
+    }
+
+    PublishedModel getStoredModel() throws IOException {
+      return decodeModel(state.incumbent(), ModelSource.INCUMBENT);
+    }
+
+    PublishedModel selectModel(ToDoubleFunction<PublishedModel> lossFunction) throws IOException {
+      Manifest.Group incumbent = state.incumbent();
+      long ownId = incumbent == null ? 0 : manifest.findSuccessor(incumbent.id());
+      List<Manifest.Group> candidates = manifest.listCandidates(locale, maxCandidateCount, ownId);
+      List<String> digests = new ArrayList<>();
+      candidates.forEach(group -> digests.add(group.model().sha256()));
+      if (state.triedDigests().containsAll(digests)) {
+        return getStoredModel();
+      }
+      Map<ModelSource, Double> losses = new EnumMap<>(ModelSource.class);
+      losses.put(ModelSource.INITIAL, computeLoss(lossFunction, null, ModelSource.INITIAL));
+      if (!Double.isFinite(losses.get(ModelSource.INITIAL))) {
+        Manifest.Group first = candidates.get(0);
+        ModelSource source = isIncumbent(first) ? ModelSource.INCUMBENT : ModelSource.SERVED;
+        return deployModel(new State(manifest, first, 1, Collections.emptyList()), source);
+      }
+      double incumbentLoss = incumbent == null ? Double.NaN : computeLoss(lossFunction, incumbent, ModelSource.INCUMBENT);
+      losses.put(ModelSource.INCUMBENT, incumbentLoss);
+      Manifest.Group offer = null;
+      for (Manifest.Group group : candidates) {
+        if (!isIncumbent(group) && !state.triedDigests().contains(group.model().sha256())) {
+          double loss = computeLoss(lossFunction, group, ModelSource.SERVED);
+          // The device rule tolerates a slightly higher loss only for the next model of the same group.
+          boolean isEligible = group.id() == ownId || !Double.isFinite(incumbentLoss) || loss < incumbentLoss;
+          if (isEligible && Double.isFinite(loss) && (offer == null || loss < losses.get(ModelSource.SERVED))) {
+            offer = group;
+            losses.put(ModelSource.SERVED, loss);
+          }
+        }
+      }
+      DeviceRule rule = DeviceRule.selectModel(losses, state.excess());
+      Manifest.Group selected =
+          rule.source() == ModelSource.SERVED ? offer : rule.source() == ModelSource.INCUMBENT ? incumbent : null;
+      return deployModel(new State(manifest, selected, rule.excess(), digests), rule.source());
+    }
+
+    private boolean isIncumbent(Manifest.Group group) {
+      return state.incumbent() != null && state.incumbent().model().equals(group.model());
+    }
+
+    private double computeLoss(ToDoubleFunction<PublishedModel> lossFunction, Manifest.Group group, ModelSource source)
+        throws IOException {
+      Exchange.throwIfInterrupted();
+      return lossFunction.applyAsDouble(decodeModel(group, source));
+    }
+
+    private PublishedModel deployModel(State next, ModelSource source) throws IOException {
+      // A loss function that was interrupted may have stopped early.
+      Exchange.throwIfInterrupted();
+      PublishedModel model = decodeModel(next.incumbent(), source);
+      store.saveState(next);
+      return model;
+    }
+
+    /** group is null for the initial model. */
+    private PublishedModel decodeModel(Manifest.Group group, ModelSource source) throws IOException {
+      TensorFile file = TensorFile.parseBody(group == null ? initialBody : store.getBody(group.model()));
+      return new PublishedModel(
+          Model.parseFile(manifest.task, file).validateValues().copyParameters(),
+          frozen,
+          manifest.task.tensors(),
+          group == null ? ModelSource.INITIAL : source,
+          group == null ? 0 : group.id());
+    }
+  }
+}

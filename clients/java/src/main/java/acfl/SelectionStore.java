@@ -1,0 +1,110 @@
+package acfl;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.StringJoiner;
+
+/**
+ * The files of a ModelSelector: downloads, named by their SHA-256, and the state that refers to
+ * them. The state's body is one line of JSON, followed by the manifest.
+ */
+record SelectionStore(StateDirectory directory, Sender sender) {
+  private static final String STATE_FILE = "selection";
+  private static final String DOWNLOAD_PREFIX = "published-";
+
+  /**
+   * @param incumbent null for the initial model
+   * @param triedDigests the models that the last selection has compared
+   */
+  record State(Manifest manifest, Manifest.Group incumbent, double excess, List<String> triedDigests) {
+    static State createInitial(Manifest manifest) {
+      return new State(manifest, null, 1, Collections.emptyList());
+    }
+  }
+
+  /** Returns null if the file is absent or damaged. */
+  State loadState() throws IOException {
+    StoredFile.Content content = directory.getFile(STATE_FILE).readCachedContent();
+    if (content == null) {
+      return null;
+    }
+    ByteBuffer body = content.body();
+    int lineEnd = 0;
+    while (body.get(lineEnd) != '\n') {
+      lineEnd++;
+    }
+    JsonObject json = Json.parseObject(Bytes.sliceBuffer(body, 0, lineEnd));
+    return new State(
+        new Manifest(Bytes.sliceBuffer(body, lineEnd + 1, body.limit())),
+        json.hasField("incumbent") ? Manifest.Group.parseJson(json.getObject("incumbent")) : null,
+        json.getField("excess", Number.class).doubleValue(),
+        json.getList("tried", String.class));
+  }
+
+  /** Replaces the state unless it is unchanged. */
+  void saveState(State state) {
+    var digests = new StringJoiner(",", "[", "]");
+    state.triedDigests.forEach(digest -> digests.add(Json.quoteString(digest)));
+    String incumbent = state.incumbent == null ? "null" : state.incumbent.encodeJson();
+    String line = "{\"incumbent\":" + incumbent + ",\"excess\":" + state.excess + ",\"tried\":" + digests + "}\n";
+    byte[] lineBytes = line.getBytes(StandardCharsets.UTF_8);
+    byte[] body = Bytes.allocateBuffer(lineBytes.length + state.manifest.body.length)
+        .put(lineBytes).put(state.manifest.body).array();
+    StoredFile file = directory.getFile(STATE_FILE);
+    StoredFile.Content stored = file.readCachedContent();
+    if (stored == null || !stored.body().equals(ByteBuffer.wrap(body))) {
+      file.writeContent("", body);
+    }
+  }
+
+  /** Returns null if the file is absent or damaged. */
+  ByteBuffer findBody(Manifest.File file) {
+    StoredFile.Content content = getFile(file).readCachedContent();
+    return content == null ? null : content.body();
+  }
+
+  /** Downloads the file unless it is stored. */
+  ByteBuffer getBody(Manifest.File file) throws IOException {
+    ByteBuffer stored = findBody(file);
+    if (stored != null) {
+      return stored;
+    }
+    try (var download = new Download(getFile(file), "", Math.min(file.byteCount(), StoredFile.MAX_BODY_BYTES))) {
+      ByteBuffer body =
+          download.completeBody(
+              sender, "/models/" + file.sha256() + ".safetensors", content -> Bytes.verifySha256(content, file.sha256()));
+      download.commitFile();
+      return body;
+    }
+  }
+
+  /** Deletes each download that the stored state does not refer to. */
+  void deleteUnusedFiles() throws IOException {
+    State state = loadState();
+    List<Path> usedPaths = new ArrayList<>();
+    if (state != null) {
+      Manifest.File model = state.incumbent == null ? null : state.incumbent.model();
+      for (Manifest.File file : new Manifest.File[] {state.manifest.initial, state.manifest.frozen, model}) {
+        usedPaths.add(file == null ? null : getFile(file).path());
+      }
+    }
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory.getPath(), DOWNLOAD_PREFIX + "*.acfl*")) {
+      for (Path path : paths) {
+        if (!usedPaths.contains(path)) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  private StoredFile getFile(Manifest.File file) {
+    return directory.getFile(DOWNLOAD_PREFIX + file.sha256());
+  }
+}
