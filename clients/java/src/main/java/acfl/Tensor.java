@@ -33,7 +33,8 @@ public final class Tensor {
     long byteCount = getElementBytes(dtype);
     for (long dimension : shape) {
       dimensions.add(dimension);
-      byteCount = dimension < 0 ? -1 : Math.multiplyExact(byteCount, dimension);
+      Arguments.checkArgument(dimension >= 0, "shape has the negative dimension %d", dimension);
+      byteCount = Math.multiplyExact(byteCount, dimension);
     }
     Arguments.checkArgument(
         data.remaining() == byteCount,

@@ -126,7 +126,7 @@ public final class VectorTest {
 
   @Test
   public void frozenTensorsMatchTaskFile() throws IOException {
-    var frozen = Reference.parseFrozenTensors(task, readVector("frozen.safetensors"));
+    var frozen = new FrozenTensors(Map.of()).collectTensors(task, readVector("frozen.safetensors"));
     assertEquals(Set.of("mask", "positions", "step_count"), frozen.keySet());
     for (var entry : frozen.entrySet()) {
       Tensor expected = parseVector("task").getTensor(entry.getKey());
