@@ -45,6 +45,7 @@ public final class Client implements Closeable {
   private final Schedule schedule;
   // Null before the first ask, and after one that failed.
   private AskReply lastAsk;
+  private int callDepth;
 
   /**
    * Locks stateDirectory, which is created if it is absent. It does not use the network.
@@ -67,8 +68,12 @@ public final class Client implements Closeable {
   /** Returns the tasks that a device may train for. It ignores the task of options. */
   public static List<ClientTask> listTasks(String clientId, Options options) throws IOException {
     String path = formatClientPath(clientId) + "/tasks";
-    return new Sender(options, "")
-        .sendRequest(new Request("GET", path, options.buildHeaders(), null), ClientTask::parseList);
+    var sender = new Sender(options, "");
+    try {
+      return sender.sendRequest(new Request("GET", path, options.buildHeaders(), null), ClientTask::parseList);
+    } finally {
+      sender.closeConnections();
+    }
   }
 
   /**
@@ -322,11 +327,17 @@ public final class Client implements Closeable {
         });
   }
 
+  /** The requests of an outermost call share their connections, which no node should hold idle after it. */
   private synchronized <T> T runExclusively(Call<T> call) throws IOException {
+    callDepth++;
     try {
       return call.runCall();
     } catch (UncheckedIOException storageFailure) {
       throw storageFailure.getCause();
+    } finally {
+      if (--callDepth == 0) {
+        sender.closeConnections();
+      }
     }
   }
 }

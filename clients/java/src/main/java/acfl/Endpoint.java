@@ -19,6 +19,8 @@ final class Endpoint {
   private final boolean isLoopback;
   private final boolean followsRedirects;
   private final SSLSocketFactory sslSocketFactory;
+  // Null unless the last request has succeeded, or one is in progress.
+  private ConnectionPool pool;
 
   Endpoint(String address, String taskPath, Options options) {
     baseUrl = address.trim().replaceAll("/+$", "") + taskPath;
@@ -42,11 +44,32 @@ final class Endpoint {
         !isLoopback && hasSystemProxy(uri)
             ? uri.toURL().openConnection()
             : uri.toURL().openConnection(new ProxyVariables(System.getenv()).selectProxy(uri));
-    if (sslSocketFactory != null && connection instanceof HttpsURLConnection secure) {
-      secure.setSSLSocketFactory(sslSocketFactory);
+    if (connection instanceof HttpsURLConnection secure) {
+      if (pool == null || pool.isExpired()) {
+        closeConnections();
+        pool = new ConnectionPool(sslSocketFactory != null ? sslSocketFactory : secure.getSSLSocketFactory());
+      }
+      secure.setSSLSocketFactory(pool);
+    } else {
+      // No factory separates these connections in the platform's pool, and a new one needs no handshake.
+      connection.setRequestProperty("Connection", "close");
     }
     ((HttpURLConnection) connection).setInstanceFollowRedirects(followsRedirects);
     return (HttpURLConnection) connection;
+  }
+
+  /** Keeps the connection of a successful request for the next one. */
+  void recordSuccess() {
+    if (pool != null) {
+      pool.recordReply();
+    }
+  }
+
+  void closeConnections() {
+    if (pool != null) {
+      pool.closeSockets();
+      pool = null;
+    }
   }
 
   private static boolean hasSystemProxy(URI uri) {

@@ -23,11 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /**
- * One request and its reply, on a connection of its own.
- *
- * <p>Behind a TCP load balancer only a new connection reaches another node, and HttpURLConnection
- * cannot evict one from its process-wide pool. So no connection is kept. A round has two requests
- * with training between them, which leaves little to reuse.
+ * One request and its reply.
  *
  * <p>HttpURLConnection has no write timeout. The JDK's ignores interrupts, and Android's clears the
  * interrupt status. So a worker thread makes every blocking call, while the caller watches its
@@ -61,6 +57,8 @@ final class Exchange implements Closeable {
   private volatile boolean isWriteIncomplete;
   private volatile boolean isBodyStarted;
   private boolean hasTimedOut;
+  // Set once the connection has no unread byte of this reply.
+  private boolean isReplyComplete;
   private int status;
 
   Exchange(HttpURLConnection connection, Duration timeout) {
@@ -88,6 +86,7 @@ final class Exchange implements Closeable {
       connection.setRequestProperty("Expect", "100-continue");
     }
     status = runOnWorker(() -> transferRequest(request, mode, previousAttemptNanos));
+    isReplyComplete = status == HttpURLConnection.HTTP_NO_CONTENT;
   }
 
   /** Returns the mode of the attempt after this one, which had mode. */
@@ -160,6 +159,7 @@ final class Exchange implements Closeable {
     if (length < expectedLength) {
       throw new EOFException("the reply ended at byte " + length + " of " + expectedLength);
     }
+    isReplyComplete = true;
   }
 
   ByteBuffer readBody() throws IOException {
@@ -168,11 +168,22 @@ final class Exchange implements Closeable {
     return ByteBuffer.wrap(body.toByteArray());
   }
 
-  /** Does not wait, because closing a TLS socket of the JDK blocks while a write is blocked. */
   @Override
   public void close() {
     worker.shutdown();
-    createDaemon(new FutureTask<>(connection::disconnect, null)).start();
+    if (!isReplyComplete) {
+      closeInBackground(connection::disconnect);
+    }
+  }
+
+  /** Does not wait, because closing a TLS socket of the JDK blocks while a write is blocked. */
+  static void closeInBackground(Closeable resource) {
+    Callable<Void> action =
+        () -> {
+          resource.close();
+          return null;
+        };
+    createDaemon(new FutureTask<>(action)).start();
   }
 
   /** Waits until operation ends, makes no progress for the timeout, or the caller is interrupted. */
@@ -204,7 +215,6 @@ final class Exchange implements Closeable {
   private void configureConnection(Request request, String token) throws IOException {
     connection.setRequestMethod(request.method());
     connection.setUseCaches(false);
-    connection.setRequestProperty("Connection", "close");
     connection.setRequestProperty("User-Agent", "acfl-java");
     // Android would otherwise decompress a proxy's gzip, which invalidates byte ranges.
     connection.setRequestProperty("Accept-Encoding", "identity");

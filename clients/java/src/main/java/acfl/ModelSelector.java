@@ -72,6 +72,7 @@ public final class ModelSelector implements Closeable {
     } catch (UncheckedIOException storageFailure) {
       throw storageFailure.getCause();
     } finally {
+      sender.closeConnections();
       deleteUnusedFiles();
     }
   }

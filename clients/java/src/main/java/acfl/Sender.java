@@ -67,6 +67,10 @@ final class Sender {
     return new Sender(this, count);
   }
 
+  void closeConnections() {
+    endpoints.forEach(Endpoint::closeConnections);
+  }
+
   int countEndpoints() {
     return endpoints.size();
   }
@@ -82,14 +86,19 @@ final class Sender {
     while (true) {
       Exchange.throwIfInterrupted();
       String token = getToken();
+      Endpoint endpoint = endpoints.get(0);
       try {
         Request remainder = upload == null ? request : upload.takeRemainder(request);
-        return sendAttempt(remainder, token, reader, retries, 0);
+        T result = sendAttempt(remainder, token, reader, retries, 0);
+        endpoint.recordSuccess();
+        return result;
       } catch (RewindException rewind) {
         retries.recordProgress();
       } catch (RefusedException | UnavailableException permanent) {
+        endpoint.closeConnections();
         throw permanent;
       } catch (IOException failure) {
+        endpoint.closeConnections();
         Problem refusal = Problem.findEarlyRefusal(failure);
         if (refusal != null) {
           throw new RefusedException(refusal);
