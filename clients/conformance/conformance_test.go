@@ -33,7 +33,6 @@ var suites = map[string]struct {
 	"small_model": {nodeCount: 1, rowCount: 16, scenarios: map[string]scenario{
 		"delta":                 checkDelta,
 		"named_task":            checkNamedTask,
-		"private_task":          checkPrivateTask,
 		"locale":                checkLocale,
 		"late_evaluation":       checkEvaluationAfterUpload,
 		"unknown_outcome":       checkUnknownOutcome,
@@ -104,6 +103,7 @@ var suites = map[string]struct {
 		"slow_progress":      checkProgressRestartsTimeout,
 		"refused_resumption": checkRefusedResumption,
 	}},
+	"privacy":     {nodeCount: 1, rowCount: 16, scenarios: map[string]scenario{"private_task": checkPrivateTask}},
 	"open_trial":  {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"evaluation": checkEvaluation}},
 	"two_tasks":   {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"new_base_model": checkNewBaseModel}},
 	"three_nodes": {nodeCount: 3, rowCount: 16, isSequential: true, scenarios: map[string]scenario{"leader_loss": checkLeaderLoss}},

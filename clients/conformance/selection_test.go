@@ -115,7 +115,7 @@ func checkCandidates(h *staticHost) {
 	require.True(h.t, h.countDownloads(".safetensors") == 5, "the client has downloaded a file twice, or one of another locale")
 
 	// The successor of its own group is a candidate although the locale lacks it.
-	h.manifest.Locales["de-ch"], h.manifest.Successors[5] = []uint64{2}, 1
+	h.manifest.Locales, h.manifest.Successors[5] = map[string][]uint64{"de-ch": {2}, "de": {}}, 1
 	h.publishModels(5.5, 2)
 	h.requireSelection("6", "served 1 5.50 3")
 	require.True(h.t, h.listAttempts(kindDownload)[0].Header.Get("Cache-Control") == "no-cache", "a cache may answer for the manifest")

@@ -4,10 +4,10 @@ import sys
 from pathlib import Path
 
 import torch
+from export_graph import Transformer, compute_losses
 
 import acfl
 from acfl.torch import TorchLearner
-from export_graph import Transformer, compute_losses
 
 torch.set_num_threads(1)
 cluster, module = acfl.Cluster(sys.argv[1]), Transformer()
