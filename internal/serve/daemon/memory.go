@@ -10,8 +10,8 @@ import (
 // runtimeMemoryShare leaves the rest of the memory to the kernel's socket buffers and page cache.
 const runtimeMemoryShare = 0.8
 
-// executableBytes covers the resident pages that the runtime does not count.
-const executableBytes = 128 << 20
+// uncountedBytes covers the resident pages that the runtime does not count: the executable, and the memory of C.
+const uncountedBytes = 128<<20 + cHeapBytes
 
 var readMemoryLimit = memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)
 
@@ -27,6 +27,6 @@ func computeMemoryBytes(configuredBytes int64) int64 {
 // By default it waits until the heap has doubled. A GOMEMLIMIT from the environment stays unchanged.
 func SetSoftMemoryLimit(configuredBytes int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(computeMemoryBytes(configuredBytes - executableBytes))
+		debug.SetMemoryLimit(computeMemoryBytes(configuredBytes - uncountedBytes))
 	}
 }

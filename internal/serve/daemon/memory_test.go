@@ -22,7 +22,7 @@ func TestSoftMemoryLimitIsBelowAvailableMemory(t *testing.T) {
 	require.True(t, availableBytes/2 < softBytes && softBytes < availableBytes, "the soft limit is %d bytes, expected most of %d", softBytes, availableBytes)
 
 	SetSoftMemoryLimit(int64(availableBytes / 2))
-	require.True(t, debug.SetMemoryLimit(-1) == int64(availableBytes/2)-executableBytes, "the soft limit is not the configured one")
+	require.True(t, debug.SetMemoryLimit(-1) == int64(availableBytes/2)-uncountedBytes, "the soft limit is not the configured one")
 }
 
 func TestConnectionsTakeAtMostQuarterOfMemory(t *testing.T) {

@@ -133,31 +133,40 @@ func (s *Store) handleEncodeBody(ctx context.Context, _ uint64, request []byte) 
 
 // encodeBody is getBody on this node. Only the body of a base can come from a peer, so no two nodes wait for each other.
 func (s *Store) encodeBody(ctx context.Context, state *State, source modelSource, baseName string) ([]byte, error) {
-	key := bodyKey{source.name, baseName}
+	key, memory, parameterCount := bodyKey{source.name, baseName}, s.bodies.memory, state.Task.ParameterCount
 	return s.bodies.loadBody(ctx, &s.bodies.encodings, key, func(ctx context.Context) (_ []byte, err error) {
-		slots, baseBody := s.bodies.memory.encodingSlots, []byte(nil)
-		switch {
+		var baseBody []byte
+		encode := func() ([]byte, error) { return encodeModel(ctx, state, source, baseName, baseBody) }
+		switch group := state.releasedModels[getNameStem(source.name)].group; {
+		case baseName == "":
+			return memory.downloads.runEncoding(ctx, parameterCount, encode)
 		case baseName == source.name:
-			// The catalog may not keep a head that is soon replaced, and this cache then has the only copy of that base.
-			go s.readStoredBody(ctx, state, baseName)
-			slots = s.bodies.memory.checkInSlots
-		case key.isOptional():
-			if !s.hasBase(state, baseName) {
-				return nil, nil
-			}
+			go s.cacheBase(ctx, state, baseName)
+			return memory.checkIns.runEncoding(ctx, parameterCount, encode)
+		case !s.hasBase(state, baseName):
+			return nil, nil
+		case baseName == state.formatHeadName(state.View.FindSeed(group)):
 			// The few differences from a group's head, such as a trial's points, take less work than their whole bodies and downloads.
-			if state.formatHeadName(state.View.FindSeed(state.releasedModels[getNameStem(source.name)].group)) != baseName {
-				if slots = s.bodies.memory.differenceSlots; !s.bodies.differenceBudget.AllowN(time.Now(), state.Task.ParameterCount) {
-					return nil, nil
-				}
-			}
 			if baseBody, err = s.loadBase(ctx, state, baseName); baseBody == nil {
 				return nil, err
 			}
+			return memory.downloads.runEncoding(ctx, parameterCount, encode)
+		case !s.bodies.differenceBudget.AllowN(time.Now(), parameterCount):
+			return nil, nil
 		}
-		slots <- struct{}{}
-		defer func() { <-slots }()
-		return encodeModel(ctx, state, source, baseName, baseBody)
+		return memory.differences.runEncoding(ctx, parameterCount, func() ([]byte, error) {
+			if baseBody, err = s.loadBase(ctx, state, baseName); baseBody == nil {
+				return nil, err
+			}
+			return encode()
+		})
+	})
+}
+
+// cacheBase reads the stored body of a head. The catalog may not keep one that is soon replaced, and this cache then has the only copy.
+func (s *Store) cacheBase(ctx context.Context, state *State, name string) {
+	_, _ = s.bodies.memory.differences.runEncoding(ctx, state.Task.ParameterCount, func() ([]byte, error) {
+		return s.readStoredBody(ctx, state, name), nil
 	})
 }
 

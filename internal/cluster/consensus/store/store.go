@@ -41,7 +41,8 @@ const (
 	// bad checksum before the tail from a torn tail.
 	pebbleFormat = pebble.FormatWALSyncChunks
 
-	blockCacheBytes    = 192 << 20 // includes the memtables
+	// BlockCacheBytes includes the memtables.
+	BlockCacheBytes    = 192 << 20
 	memTableBytes      = 32 << 20
 	maxMemTableCount   = 4
 	bloomBitsPerKey    = 10
@@ -157,7 +158,7 @@ func (s *Store) buildOptions(logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          s.fs,
 		FormatMajorVersion:          pebbleFormat,
-		CacheSize:                   blockCacheBytes,
+		CacheSize:                   BlockCacheBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       l0CompactionThreshold,

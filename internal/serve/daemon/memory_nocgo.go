@@ -1,0 +1,5 @@
+//go:build !cgo
+
+package daemon
+
+const cHeapBytes = 0

@@ -1,0 +1,36 @@
+package catalog
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+func TestConcurrentEncodingsFollowTheMemoryAndNotTheRequests(t *testing.T) {
+	const cacheBytes, maxCount = 2 << 30, 4
+	for parameterCount, expectedCount := range map[int]int32{1000: maxCount, 10_000_000: 2, 1 << 25: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			queue, done := newEncodingQueue(cacheBytes, maxCount), make(chan struct{})
+			var startedCount atomic.Int32
+			var requests sync.WaitGroup
+			for range 20 {
+				requests.Go(func() {
+					require.Value(queue.runEncoding(t.Context(), parameterCount, func() ([]byte, error) {
+						startedCount.Add(1)
+						<-done
+						return nil, nil
+					}))
+				})
+			}
+			synctest.Wait()
+			if count := startedCount.Load(); count != expectedCount {
+				t.Errorf("%d encodings of %d parameters run at once, expected %d", count, parameterCount, expectedCount)
+			}
+			close(done)
+			requests.Wait()
+		})
+	}
+}
