@@ -16,12 +16,12 @@ import (
 // A payload beyond the cache crosses the links again.
 const cachedPayloadShare = 0.9
 
-// countMaxSteps is State.CountMaxSteps, or one for each voter with Options.StepBytes.
+// countMaxSteps is Footprint.CountMaxSteps, or one for each voter with Options.StepBytes.
 func (d *driver) countMaxSteps(state *catalog.State) int {
 	if d.StepBytes != 0 {
 		return state.NodeCount
 	}
-	return state.CountMaxSteps()
+	return state.GetFootprint().CountMaxSteps(len(state.Groups))
 }
 
 // listHeldGroups returns Seal.HeldGroups for seal, which follows view and state. It lists the groups without

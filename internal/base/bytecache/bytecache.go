@@ -72,6 +72,20 @@ func (c *Cache[Key]) DeleteFunc(matches func(Key) bool) {
 	}
 }
 
+// DemoteFunc makes the entries whose key matches the first to be evicted, in their present order.
+func (c *Cache[Key]) DemoteFunc(matches func(Key) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	element := c.recency.Front()
+	for range c.recency.Len() {
+		next := element.Next()
+		if matches(element.Value.(entry[Key]).key) {
+			c.recency.MoveToBack(element)
+		}
+		element = next
+	}
+}
+
 func (c *Cache[Key]) removeElement(element *list.Element) {
 	removed := c.recency.Remove(element).(entry[Key])
 	delete(c.elements, removed.key)

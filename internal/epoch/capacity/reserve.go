@@ -78,9 +78,9 @@ type Reserve struct {
 
 // epochDemand bounds the blobs of the two epochs that can hold acknowledged updates.
 type epochDemand struct {
-	footprint engine.Footprint
-	// maxStepCount is the number of groups whose updates an ordinary epoch has.
-	groupCount, maxStepCount, unpublishedCount int
+	footprint                    engine.Footprint
+	groupCount, unpublishedCount int
+	isPrivate                    bool
 	// dataShardCount is that of a bare majority of the voters.
 	dataShardCount int
 	// freedBytes are the payloads of the first epoch, whose space the second may use.
@@ -90,20 +90,20 @@ type epochDemand struct {
 }
 
 func newEpochDemand(state *engine.State, groupCount int) *epochDemand {
-	demand := &epochDemand{footprint: state.GetFootprint(), groupCount: groupCount, maxStepCount: state.CountMaxSteps()}
+	demand := &epochDemand{footprint: state.GetFootprint(), groupCount: groupCount, isPrivate: state.Privacy != nil}
 	demand.dataShardCount = blob.CountOutageDataShards(state.NodeCount, state.NodeCount/2+1)
 	_, demand.baseBytes = catalog.BoundBaseBytes(state)
-	// The epoch that ends a window can hold no update.
-	if state.Privacy != nil {
-		demand.maxStepCount = math.MaxInt
-	}
 	return demand
 }
 
 func (d *epochDemand) boundEpochBytes(updateCount int) int64 {
-	byteCount := d.footprint.BoundEpochBytes(d.groupCount, min(updateCount, d.maxStepCount))
+	// The epoch that ends a private window can hold no update.
+	if !d.isPrivate {
+		updateCount = min(updateCount, d.footprint.CountMaxSteps(d.groupCount))
+	}
+	byteCount := d.footprint.BoundEpochBytes(d.groupCount, updateCount)
 	// Each group that may write a model can store a base, and so can one further group.
-	byteCount += d.baseBytes * int64(min(d.groupCount, 1+d.footprint.CountModelWriters(d.groupCount, min(updateCount, d.maxStepCount))))
+	byteCount += d.baseBytes * int64(min(d.groupCount, 1+d.footprint.CountModelWriters(d.groupCount, updateCount)))
 	return countStoredBytes(byteCount, d.footprint.BoundEpochSignatureBytes(d.groupCount), d.dataShardCount)
 }
 

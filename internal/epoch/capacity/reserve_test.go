@@ -38,3 +38,12 @@ func TestReserveCoversAnEpochWhateverTheNumberOfGroups(t *testing.T) {
 	doubledBytes, _ := computeReserve(2 * groupCount)
 	require.True(t, doubledBytes < reservedBytes*101/100, "twice the groups raise the reserve from %d to %d bytes", reservedBytes, doubledBytes)
 }
+
+func TestReserveOfFewGroupsIsUnderTwoModelsEach(t *testing.T) {
+	const modelBytes = 4 * 6_400_000
+	for _, groupCount := range []int{24, 36, 72, 240} {
+		_, state := computeReserve(groupCount)
+		reservedBytes := reservedEpochCount * BoundEpochBytes(state, groupCount)
+		require.True(t, reservedBytes < int64(2*groupCount*modelBytes), "%d groups reserve %d bytes", groupCount, reservedBytes)
+	}
+}

@@ -20,7 +20,9 @@ type Footprint struct {
 	// learnerBytes is the size of the exact vectors that a release computes.
 	modelBytes, bufferBytes, learnerBytes, slotBytes, signatureBytes int64
 	maxIdleReleaseCount, maxDecisionCount, spareCount                int
-	isPrivate                                                        bool
+	// minStepCount keeps every node at work.
+	minStepCount int
+	isPrivate    bool
 }
 
 // GetFootprint depends only on the layout, the settings, the privacy, the audit and the folds of s.
@@ -33,6 +35,7 @@ func (s *State) GetFootprint() Footprint {
 		signatureBytes:      4 * int64(layout.SignatureSize),
 		maxIdleReleaseCount: s.countMaxIdleReleases(),
 		maxDecisionCount:    s.CountMaxSteps(),
+		minStepCount:        max(s.NodeCount, s.countNodeSteps()),
 		slotBytes:           4 * int64(s.countSlotValues()),
 		isPrivate:           s.Privacy != nil,
 		spareCount:          s.Pool.GetConfig().SpareSeeds,
@@ -54,6 +57,15 @@ func (s *State) GetFootprint() Footprint {
 		}
 	}
 	return f
+}
+
+// CountMaxSteps returns the number of groups whose updates a driver gives to an ordinary epoch. A step's reserve is about
+// twice what an aged group stores, so a third of the groups keeps a node under three models for each.
+func (f Footprint) CountMaxSteps(groupCount int) int {
+	if f.isPrivate {
+		return f.maxDecisionCount
+	}
+	return min(f.maxDecisionCount, max(f.minStepCount, (groupCount+2)/3))
 }
 
 // BoundEpochBytes returns the most bytes that StepSeed computes, for all seeds together, in an epoch of updateCount updates.

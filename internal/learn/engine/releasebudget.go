@@ -9,7 +9,7 @@ import (
 // nodeStepBytes is the size of the models that one node steps in an ordinary epoch, rounded up to whole models.
 const nodeStepBytes = 32 << 20
 
-// CountMaxSteps returns the number of groups whose models an ordinary epoch writes. A driver gives it the updates of no more groups.
+// CountMaxSteps returns the number of groups whose models an ordinary epoch writes, however many the task has.
 func (s *State) CountMaxSteps() int { return max(1, s.NodeCount) * s.countNodeSteps() }
 
 func (s *State) countNodeSteps() int {

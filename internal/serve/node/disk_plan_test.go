@@ -127,6 +127,12 @@ func TestNoSplitExceedsTheDisks(t *testing.T) {
 	})
 }
 
+// boundEpochBytes returns the engine's bound for an epoch that steps as many of groupCount groups as it may.
+func boundEpochBytes(state *catalog.State, groupCount int) int64 {
+	footprint := state.GetFootprint()
+	return footprint.BoundEpochBytes(groupCount, footprint.CountMaxSteps(groupCount))
+}
+
 // createTaskBeyondPlan returns a task whose groups need more than all of the disks, as an earlier release could grow one.
 // Its reserve for an update in every group exceeds the free space.
 func (c *smallDiskCluster) createTaskBeyondPlan(parameterCount, groupCount int) *testCluster {
@@ -134,7 +140,7 @@ func (c *smallDiskCluster) createTaskBeyondPlan(parameterCount, groupCount int) 
 	large := c.selectTask("large")
 	require.NoError(c, large.tryCreateDenseTask(parameterCount))
 	large.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
-	fullBytes := 2 * large.getCoordinator(1).Catalog.GetLoaded().GetFootprint().BoundEpochBytes(groupCount, groupCount)
+	fullBytes := 2 * boundEpochBytes(large.getCoordinator(1).Catalog.GetLoaded(), groupCount)
 	for id := range c.nodes {
 		c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetLedgerBytes()+fullBytes*9/10)
 	}
@@ -162,13 +168,13 @@ func TestTaskWithTooManyGroupsAcceptsUpdatesAndShrinks(t *testing.T) {
 		// The reserve for an update in every group of both tasks. The payloads' shares are of what that leaves.
 		reservedBytes, availableBytes := coordinator.Capacity.Reserve.GetLedgerBytes(), coordinator.Payloads.GetSpace().AvailableBytes
 		for _, state := range []*catalog.State{coordinator.Catalog.GetLoaded(), c.getCoordinator(1).Catalog.GetLoaded()} {
-			reservedBytes += 2 * state.GetFootprint().BoundEpochBytes(len(state.Groups), groupCount)
+			reservedBytes += 2 * boundEpochBytes(state, len(state.Groups))
 		}
 		require.True(c, reservedBytes < availableBytes, "%d groups need a reserve of %d bytes, and %d are free", status.GroupCount, reservedBytes, availableBytes)
 		require.True(c, status.GroupCount > *status.DiskGroupLimit, "%d groups remain, although they had room", status.GroupCount)
 		// The reports of the disks lag by a few epochs, each of which retires one group. Payloads get a quarter of the space.
 		excessCount := status.GroupCount + 2*ledger.RetainedVersionCount
-		excessBytes := 2 * coordinator.Catalog.GetLoaded().GetFootprint().BoundEpochBytes(excessCount, excessCount)
+		excessBytes := 2 * boundEpochBytes(coordinator.Catalog.GetLoaded(), excessCount)
 		require.True(c, excessBytes > (availableBytes-coordinator.Capacity.Reserve.GetLedgerBytes())*3/4,
 			"%d groups remain, although %d had room", status.GroupCount, excessCount)
 		require.True(c, status.AppliedUpdateCount == 1, "%d updates are applied, expected 1", status.AppliedUpdateCount)

@@ -104,10 +104,13 @@ func (c *bodyCache) loadBody(ctx context.Context, flights *singleflight.Group, k
 	}
 }
 
-// dropOutdated removes the models that no check-in at state names. Packed ones stay, for interrupted downloads.
+// dropOutdated removes the models that no check-in at state names. Packed ones stay, for interrupted downloads and as bases,
+// but their differences are evicted first: a small group's current ones are requested less often than the cache turns over.
 func (c *bodyCache) dropOutdated(state *State) {
 	c.isPrivate.Store(state.Privacy != nil)
-	c.memory.replies.DeleteFunc(func(key scopedKey) bool {
-		return key.scopeNumber == c.scopeNumber && !key.isPacked() && !state.releasedModels[getNameStem(key.name)].isCurrent
-	})
+	isOutdated := func(key scopedKey) bool {
+		return key.scopeNumber == c.scopeNumber && !state.releasedModels[getNameStem(key.name)].isCurrent
+	}
+	c.memory.replies.DeleteFunc(func(key scopedKey) bool { return !key.isPacked() && isOutdated(key) })
+	c.memory.replies.DemoteFunc(func(key scopedKey) bool { return key.baseName != "" && isOutdated(key) })
 }

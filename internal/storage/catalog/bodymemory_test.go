@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -32,5 +33,19 @@ func TestConcurrentEncodingsFollowTheMemoryAndNotTheRequests(t *testing.T) {
 			close(done)
 			requests.Wait()
 		})
+	}
+}
+
+func TestOutdatedDifferenceIsEvictedBeforeOlderBodies(t *testing.T) {
+	current, former := "current"+packedNameSuffix, "former"+packedNameSuffix
+	cache, keys := newBodyCache(NewBodyMemory(30)), []bodyKey{{name: former}, {current, former}, {former, "older"}}
+	for _, key := range keys {
+		cache.addBody(key, make([]byte, 10))
+	}
+	cache.dropOutdated(&State{State: &engine.State{}, releasedModels: map[string]releasedModel{getNameStem(current): {isCurrent: true}}})
+	cache.addBody(bodyKey{name: current}, make([]byte, 10))
+	for index, key := range keys {
+		_, isCached := cache.findBody(key)
+		require.True(t, isCached == (index < 2), "isCached is %t for %v", isCached, key)
 	}
 }

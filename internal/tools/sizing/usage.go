@@ -96,7 +96,7 @@ func (e *Estimator) estimateUsage(nodeCount, runningCount int) Usage {
 	state.NodeCount = nodeCount
 	stepRates, cacheBytes := epoch.SteadyLoad{
 		UpdateRates: rates, ModelBytes: modelBytes, BodyBytes: e.UploadBytes, Interval: config.DefaultEpochInterval,
-		RetireAfterSeconds: state.Pool.GetConfig().RetireAfterSeconds, MaxSteps: float64(state.CountMaxSteps()),
+		RetireAfterSeconds: state.Pool.GetConfig().RetireAfterSeconds, MaxSteps: float64(state.GetFootprint().CountMaxSteps(len(rates))),
 		PayloadCacheBytes: running * float64(node.ComputeMemoryShareBytes(config.DefaultMemoryBytes)),
 	}.EstimateSteps()
 	_, baseBytes := catalog.BoundBaseBytes(&state)
