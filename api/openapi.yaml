@@ -574,8 +574,10 @@ paths:
     post:
       operationId: restore_backup
       tags: [operators]
-      summary: Load a backup into a task that has no model
+      summary: Load a backup into a task that has no model, or over a live one
       security: [admin: []]
+      parameters:
+        - {name: replace, in: query, description: Replace the groups and settings of a task with the backup's model, schema: {type: boolean}}
       requestBody: {$ref: "#/components/requestBodies/Binary"}
       responses:
         "200": {$ref: "#/components/responses/Event"}
@@ -1016,6 +1018,7 @@ components:
         name: {type: string, description: The group's name after a rename}
         description: {type: string, description: One sentence that says what happened and why; its wording can change}
         labels: {type: array, items: {$ref: "#/components/schemas/GroupLabel"}, description: "Of group, successor and child, just before the event"}
+        parts: {type: array, items: {$ref: "#/components/schemas/Event"}, description: The changes of the groups in a restore over a live task}
     Operation:
       type: object
       required: [type]

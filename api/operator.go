@@ -160,6 +160,8 @@ type Event struct {
 	Description string `json:"description,omitempty"`
 	// Labels are those of Group, Successor and Child, where set, just before the event.
 	Labels []GroupLabel `json:"labels,omitempty"`
+	// Parts are the splits, renames and retirements with which a restore replaces the groups of a live task. They have its sequence number.
+	Parts []Event `json:"parts,omitempty"`
 }
 
 // Operation is the body of POST /v1/operations. The reply is the Event that it caused.

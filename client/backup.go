@@ -53,8 +53,17 @@ func (w *errorRecordingWriter) Write(data []byte) (int, error) {
 }
 
 // Restore streams backup into a task that does not exist yet.
-func (a *Admin) Restore(ctx context.Context, backup io.Reader) (event api.Event, err error) {
-	r := a.newRequest(http.MethodPost, "/v1/restore", binaryContentType)
+func (a *Admin) Restore(ctx context.Context, backup io.Reader) (api.Event, error) {
+	return a.sendBackup(ctx, "/v1/restore", backup)
+}
+
+// Replace is Restore that also accepts a live task with the backup's model. It removes that task's updates since the backup.
+func (a *Admin) Replace(ctx context.Context, backup io.Reader) (api.Event, error) {
+	return a.sendBackup(ctx, "/v1/restore?"+api.ReplaceParameter+"=true", backup)
+}
+
+func (a *Admin) sendBackup(ctx context.Context, path string, backup io.Reader) (event api.Event, err error) {
+	r := a.newRequest(http.MethodPost, path, binaryContentType)
 	r.readReply = decodeJSONInto(&event)
 	// net/http closes a body that is an io.Closer, but backup belongs to the caller.
 	err = a.sender.sendOnce(ctx, r, io.NopCloser(backup))

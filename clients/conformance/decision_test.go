@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"net/http"
@@ -165,7 +166,7 @@ func checkOfflineRound(_ *testing.T, d *device) {
 	g.requireModel("deployed", "deployed %g", 2)
 }
 
-// checkDeviceRuleOnNode injects no fault. A peer's updates raise w[0], and a rollback withdraws them.
+// checkDeviceRuleOnNode injects no fault. A peer's updates raise w[0], and a restore and then a rollback withdraw them.
 func checkDeviceRuleOnNode(t *testing.T, d *device) {
 	g, admin := newRegistry(d), d.createOwnTask()
 	require.Value(admin.Operate(t.Context(), api.Operation{
@@ -180,10 +181,19 @@ func checkDeviceRuleOnNode(t *testing.T, d *device) {
 		require.Value(fmt.Sscanf(d.readReply(), "deployed %s %g", &source, &value))
 		return value
 	}
-	require.WaitUntil(t, time.Minute, "the peer deploys its own updates", func() bool {
-		require.Value(admin.Flush(t.Context(), api.FlushRequest{}))
-		return readValue(peer, "decide 5 1") > g.initialValue+0.2
-	})
+	trainPeer := func() {
+		require.WaitUntil(t, time.Minute, "the peer deploys its own updates", func() bool {
+			require.Value(admin.Flush(t.Context(), api.FlushRequest{}))
+			return readValue(peer, "decide 5 1") > g.initialValue+0.2
+		})
+	}
+	var backup bytes.Buffer
+	require.NoError(t, admin.Backup(t.Context(), &backup))
+	trainPeer()
+	require.Value(admin.Replace(t.Context(), &backup))
+	restoredValue := readValue(peer, "decide 5 0")
+	require.True(t, math.Abs(restoredValue-g.initialValue) < 1e-4, "w[0] is %g after the restore, expected %g", restoredValue, g.initialValue)
+	trainPeer()
 	g.requireDecision("incumbent", 0, 0, 0)
 
 	groups := require.Value(admin.ListGroups(t.Context())).Groups

@@ -63,6 +63,12 @@ func TestDestinationKeepsAndRestoresAllTasks(t *testing.T) {
 	}
 	require.True(t, slices.Equal(counts, []uint64{2, 0, 1}), "the tasks have %v updates, expected [2 0 1]", counts)
 
+	source.requireFailure("pass --yes", "restore", "--from", destination, "--replace")
+	source.requireOutput("which removed 1 update.", "restore", "--from", destination, "--backup", second.ID, "--replace", "--yes")
+	source.requireAppliedCount(1)
+	source.requireOutput("copy An operator restored", "restore", "--from", destination, "--all-tasks", "--replace", "--yes")
+	source.requireAppliedCount(2)
+
 	for _, path := range require.Value(filepath.Glob(filepath.Join(destination, "default", "objects", first.ID, "*"))) {
 		writeTestFile(t, path, []byte("damaged"))
 	}

@@ -36,7 +36,7 @@ func TestUsageErrorsNameTheirCause(t *testing.T) {
 		"group merge 1 @":                    `"into" not set`,
 		"settings set key @":                 "expected KEY=VALUE",
 		"cluster up --nodes 0 --base-port 0": "node count must be from 1",
-		"token operator root":                "ROLE must be admin or viewer",
+		"token operator root":                "ROLE must be admin, viewer or backup",
 		"token client alice":                 "no signing key",
 	} {
 		var arguments []any

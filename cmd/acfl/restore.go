@@ -26,8 +26,8 @@ type restoredTask struct {
 }
 
 type restoreFlags struct {
-	destination, sourceTask, backupID string
-	hasAllTasks                       bool
+	destination, sourceTask, backupID  string
+	hasAllTasks, replaces, isConfirmed bool
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -35,7 +35,7 @@ func newRestoreCommand() *cobra.Command {
 	command := defineOperatorCommand(&cobra.Command{
 		Use:   "restore {FILE | --from DESTINATION}",
 		Short: "Load a backup as the default task, or the one that --task names",
-		Long: "Load a backup as the default task, or the one that --task names. That task must not exist.\n" +
+		Long: "Load a backup as the default task, or the one that --task names. Without --replace, that task must not exist.\n" +
 			"The restore starts a new generation, so versions and group IDs never repeat.\n" +
 			"If FILE is -, the backup is read from standard input.\n" + destinationHelp,
 	}, flags.restoreBackups, func(output io.Writer, result restoreResult) {
@@ -51,6 +51,8 @@ func newRestoreCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.sourceTask, "from-task", "", "`name` of the task whose backup is read (default: that of --task)")
 	command.Flags().StringVar(&flags.backupID, "backup", "", "`ID` from \"acfl backups\" (default: the latest)")
 	command.Flags().BoolVar(&flags.hasAllTasks, "all-tasks", false, "restore the latest backup of every task in DESTINATION")
+	command.Flags().BoolVar(&flags.replaces, "replace", false, "give a live task the backup's groups, models and settings, and remove its later updates")
+	command.Flags().BoolVar(&flags.isConfirmed, "yes", false, "confirm --replace")
 	for _, name := range []string{"task", "from-task", "backup"} {
 		command.MarkFlagsMutuallyExclusive(name, "all-tasks")
 	}
@@ -58,13 +60,21 @@ func newRestoreCommand() *cobra.Command {
 }
 
 func (f *restoreFlags) restoreBackups(call operatorCall) (result restoreResult, _ error) {
+	if f.replaces && !f.isConfirmed {
+		target := fmt.Sprintf("task %q", call.getTaskName())
+		if f.hasAllTasks {
+			target = "every task of the destination"
+		}
+		return result, fmt.Errorf("--replace removes the updates that %s has accepted since the backup, and withdraws its models from all devices; "+
+			"only a new backup can undo that; pass --yes to confirm", target)
+	}
 	if len(call.arguments) == 1 {
 		file, err := call.openFile(call.arguments[0])
 		if err != nil {
 			return result, err
 		}
 		defer file.Close()
-		event, err := call.admin.Restore(call.ctx, file)
+		event, err := f.sendBackup(call, call.admin, file)
 		return restoreResult{Event: &event}, err
 	}
 	repositories, err := openBackups(call.ctx, f.destination)
@@ -101,6 +111,13 @@ func (f *restoreFlags) restoreBackups(call operatorCall) (result restoreResult, 
 	return result, errors.Join(failures...)
 }
 
+func (f *restoreFlags) sendBackup(call operatorCall, admin *client.Admin, backup io.Reader) (api.Event, error) {
+	if f.replaces {
+		return admin.Replace(call.ctx, backup)
+	}
+	return admin.Restore(call.ctx, backup)
+}
+
 func (f *restoreFlags) restoreTask(call operatorCall, admin *client.Admin, backups repository.Repository) (api.Event, error) {
 	ids, err := backups.ListBackupIDs(call.ctx)
 	if err != nil {
@@ -116,7 +133,7 @@ func (f *restoreFlags) restoreTask(call operatorCall, admin *client.Admin, backu
 		readErrors <- err
 		writer.CloseWithError(err)
 	}()
-	event, err := admin.Restore(call.ctx, reader)
+	event, err := f.sendBackup(call, admin, reader)
 	reader.Close()
 	if readErr := <-readErrors; err != nil && readErr != nil && !errors.Is(readErr, io.ErrClosedPipe) {
 		err = readErr

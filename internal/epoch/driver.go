@@ -73,17 +73,32 @@ func (r *Runner) leadEpochs(ctx context.Context) {
 	var monitoring sync.WaitGroup
 	defer monitoring.Wait()
 	monitoring.Go(func() { r.deleteAbandonedRetentions(ctx) })
-	if _, err := r.Ledger.WaitForView(ctx, (*ledger.View).HasTask); err != nil {
-		return
+	for ctx.Err() == nil {
+		if view, err := r.Ledger.WaitForView(ctx, (*ledger.View).HasTask); err == nil {
+			r.driveEpochs(ctx, view.Control.Task.ReplacedVersion)
+		}
 	}
+}
+
+// driveEpochs returns once ctx ends or a restore replaces the groups, to which the reviewer's samples and intents refer.
+func (r *Runner) driveEpochs(ctx context.Context, replacedVersion uint64) {
+	isReplaced := func(view *ledger.View) bool { return view.Control.Task.GetReplacedVersion() != replacedVersion }
+	ctx, cancel := context.WithCancel(ctx)
+	var monitoring sync.WaitGroup
+	defer monitoring.Wait()
+	monitoring.Go(func() {
+		defer cancel()
+		_, _ = r.Ledger.WaitForView(ctx, isReplaced)
+	})
 	reviewer := newBackgroundReviewer(func(state *catalog.State) (int, int) { return r.Capacity.GetGroupLimits(ctx, state) })
 	d := &driver{Runner: r, reviewer: reviewer, links: newLinkMonitor(r), suspectWorkers: suspects{}, suspectOwners: suspects{}, countedTime: time.Now()}
 	d.scheduler = newScheduler()
 	defer d.reviewer.running.Wait()
 	d.reviewer.running.Go(func() { d.restoreSamples(ctx) })
 	monitoring.Go(func() { d.links.runChecks(ctx) })
-	for ctx.Err() == nil {
-		if seal := r.Ledger.GetView().Control.Sealed; seal != nil {
+	defer cancel()
+	for view := r.Ledger.GetView(); ctx.Err() == nil && !isReplaced(view); view = r.Ledger.GetView() {
+		if seal := view.Control.Sealed; seal != nil {
 			d.publishEpoch(ctx, seal.Epoch)
 		} else if err := d.sealEpoch(ctx); err != nil && ctx.Err() == nil {
 			r.Logger.Warn("cannot seal the open epoch", "error", err)

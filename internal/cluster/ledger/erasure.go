@@ -20,9 +20,15 @@ func (l *Ledger) eraseClient(store kv.Store, key []byte, client *ledgerpb.Client
 	if pendingCount := len(l.view.Control.PendingErasures); pendingCount >= maxPendingErasures {
 		return nil, newRejection("%d erasures are already pending", pendingCount)
 	}
+	if erasedCount := len(l.view.FindReplacement().GetErasedClients()); erasedCount >= maxReplacementErasures {
+		return nil, newRejection("%d erasures await the end of a restore", erasedCount)
+	}
 	erased.ErasedEpoch = l.view.GetOpenEpoch()
 	l.updateControl(store, func(control *ledgerpb.Control) {
 		control.PendingErasures = append(control.PendingErasures, &ledgerpb.Erasure{Client: key, Epoch: erased.ErasedEpoch})
+		if replacement := findReplacement(control); replacement != nil {
+			replacement.ErasedClients = append(replacement.ErasedClients, key)
+		}
 	})
 	if client.Index != 0 {
 		l.view.Counters.Clients--

@@ -106,6 +106,8 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 		err = l.publishEpoch(store, kind.Publish)
 	case *ledgerpb.Command_CreateTask:
 		err = l.createTask(store, kind.CreateTask, command.TaskNumber)
+	case *ledgerpb.Command_ReplaceTask:
+		err = l.replaceTask(store, kind.ReplaceTask)
 	case *ledgerpb.Command_Part:
 		if kind.Part.Last {
 			return l.applyParts(store, kind.Part)

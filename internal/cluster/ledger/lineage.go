@@ -37,7 +37,11 @@ func (l lineage) addEvents(events []*ledgerpb.Event) lineage {
 	l.successors, l.renames, l.shortIDs = copyMap(l.successors), copyMap(l.renames), copyMap(l.shortIDs)
 	l.restorations, l.endedGroups = copyMap(l.restorations), slices.Clip(l.endedGroups)
 	l.startSequences, l.endSequences = copyMap(l.startSequences), copyMap(l.endSequences)
+	var expanded []*ledgerpb.Event
 	for _, event := range events {
+		expanded = append(expanded, ExpandEvent(event)...)
+	}
+	for _, event := range expanded {
 		if event.Child != 0 {
 			l.startSequences[event.Child] = event.Sequence
 		}

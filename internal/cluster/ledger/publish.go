@@ -77,8 +77,9 @@ func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish) error {
 func (l *Ledger) installCatalog(store kv.Store, catalog *ledgerpb.Catalog, events []*ledgerpb.Event) {
 	for _, event := range events {
 		catalog.EventCount++
-		event.Sequence, event.Version = catalog.EventCount, catalog.Version
-		event.TaskTimeMilliseconds = catalog.TaskTimeMilliseconds
+		for _, part := range ExpandEvent(event) {
+			part.Sequence, part.Version, part.TaskTimeMilliseconds = catalog.EventCount, catalog.Version, catalog.TaskTimeMilliseconds
+		}
 		writeEvent(store, l.view.getNamespace(), event)
 	}
 	l.view.Catalog, l.view.lineage = catalog, l.view.addEvents(events)

@@ -7,7 +7,11 @@ import (
 )
 
 // IsVersionDiscarded reports whether version was published after a backup, and before the restore of that backup.
+// A replacement discards every earlier version but 0, whose only model is the initial one.
 func (v *View) IsVersionDiscarded(version uint64) bool {
+	if 0 < version && version < v.Control.Task.GetReplacedVersion() {
+		return true
+	}
 	return slices.ContainsFunc(v.Control.Task.GetRestores(), func(restore *ledgerpb.Restore) bool {
 		return restore.BackupVersion < version && version < restore.Version
 	})

@@ -11,7 +11,7 @@ import (
 // In any view, however outdated, a blob is live if one of these holds:
 //
 //   - The catalog, or a former catalog that the view retains, refers to it.
-//   - Its stamp exceeds GetSettledStamp, so it belongs to a creation in progress or to the next publication.
+//   - Its stamp exceeds GetSettledStamp, so it belongs to a creation or a replacement in progress, or to the next publication.
 const (
 	// RetainedVersionCount includes the current version. Clients and peers can still be reading the earlier ones.
 	RetainedVersionCount = 3
@@ -56,18 +56,24 @@ func (v *View) IsInBackup(version uint64) bool {
 }
 
 func (l *Ledger) addRetention(store kv.Store, retention *ledgerpb.Retention) error {
+	needsTask, replacement := retention.Backup || retention.Replacement, l.view.FindReplacement()
+	backups := slices.DeleteFunc(slices.Clone(l.view.Control.Retentions), (*ledgerpb.Retention).GetReplacement)
 	switch {
 	case l.view.FindRetention(retention.Id) != nil:
 		return nil
-	case !retention.Backup && l.view.HasTask():
+	case !needsTask && l.view.HasTask():
 		return newRejection("task %s already exists", l.view.Control.Task.Id)
-	case retention.Backup && !l.view.HasTask():
+	case needsTask && !l.view.HasTask():
 		return newRejection("there is no task")
-	case retention.Backup && len(l.view.Control.Retentions) >= MaxBackupCount:
+	case retention.Replacement && replacement != nil:
+		return newRejection("node %d is already restoring a backup over the task", replacement.Node)
+	case retention.Backup && len(backups) >= MaxBackupCount:
 		return newRejection("%d backups are in progress", MaxBackupCount)
 	}
 	l.updateControl(store, func(control *ledgerpb.Control) {
-		if !retention.Backup {
+		if retention.Replacement {
+			retention.Stamp = l.view.GetSettledStamp() + replacementStampGap
+		} else if !retention.Backup {
 			control.StampOffset++
 			retention.Stamp = control.StampOffset
 		}
@@ -84,8 +90,11 @@ func (l *Ledger) deleteRetention(store kv.Store, id uint32) {
 	}
 	l.updateControl(store, func(control *ledgerpb.Control) {
 		control.Retentions = slices.DeleteFunc(control.Retentions, func(retention *ledgerpb.Retention) bool { return retention.Id == id })
+		if deleted.Replacement {
+			settleReplacementStamp(control)
+		}
 	})
-	if deleted.Backup {
+	if deleted.Backup || deleted.Replacement {
 		l.pruneFormerCatalogs(store)
 		return
 	}

@@ -116,8 +116,11 @@ func (s *State) selectOffer(loaded registry.Registry, head *registry.Entry, clie
 	return &registry.Entry{Model: s.InitialModel}
 }
 
-// isWithdrawn reports whether a rollback has withdrawn the entry id.
+// isWithdrawn reports whether a rollback or a restore has withdrawn the entry id.
 func (s *State) isWithdrawn(id registry.ID) bool {
+	if !id.IsInitial() && id.Version < s.ReplacedVersion {
+		return true
+	}
 	for _, group := range s.Groups {
 		if slices.ContainsFunc(group.Withdrawals, func(withdrawal registry.Withdrawal) bool { return withdrawal.Contains(id) }) {
 			return true

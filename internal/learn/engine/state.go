@@ -61,6 +61,8 @@ type State struct {
 	Pool      *grouping.Pool
 	// Groups has an entry for each seed of Pool that is not a spare.
 	Groups map[uint64]*Group
+	// ReplacedVersion is the version at which a backup last replaced the groups, which withdrew every earlier entry, or 0.
+	ReplacedVersion uint64
 	// lastEntryIndex is the last registry.ID.Index that an edit of this version has used.
 	lastEntryIndex uint32
 }

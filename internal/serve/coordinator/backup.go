@@ -13,7 +13,6 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/storage/backup"
 	"github.com/acfl/acfl/internal/storage/blob"
-	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
 // WriteBackup writes a backup that holds every update acknowledged before the call.
@@ -77,36 +76,4 @@ func (c *Coordinator) addRetention(ctx context.Context, isBackup bool) (*replica
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
 	defer cancel()
 	return c.Ledger.AddRetention(ctx, c.NodeID, isBackup)
-}
-
-// Restore loads a backup into a task that has no model, and returns the restore event.
-func (c *Coordinator) Restore(ctx context.Context, input io.Reader) (api.Event, error) {
-	view, err := c.readView(ctx)
-	if err != nil {
-		return api.Event{}, err
-	}
-	if view.HasTask() {
-		return api.Event{}, api.NewProblem(api.CodeTaskConflict, "task %q exists with ID %s; a restore needs an unused task name", c.TaskName, view.Control.Task.Id)
-	}
-	var sequence uint64
-	err = c.attemptCreation(ctx, view, func(attempt creationAttempt) (err error) {
-		sequence, err = backup.Restore(ctx, backup.Target{
-			Name: c.TaskName, Ledger: c.Ledger, DefaultLedger: c.DefaultLedger, Store: c.Catalog, Retention: attempt.retention,
-			CheckState: func(state *catalog.State) error {
-				_, err := attempt.requireDiskSpace(state.State, catalog.BoundDefinitionBytes(state.View.Control.Task), len(state.Groups))
-				return err
-			},
-		}, input, c.Now())
-		return err
-	})
-	switch {
-	case errors.Is(err, backup.ErrInvalid):
-		return api.Event{}, api.NewProblem(api.CodeMalformedBody, "%v", err)
-	case errors.Is(err, ledger.ErrRejected):
-		return api.Event{}, api.NewProblem(api.CodeOperationRejected, "%v", err)
-	case err != nil:
-		return api.Event{}, err
-	default:
-		return c.readEvent(c.Ledger.GetView(), sequence)
-	}
 }

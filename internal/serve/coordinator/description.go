@@ -38,6 +38,7 @@ type eventEvidence struct {
 	SeparatedGroup       uint64        `json:"separated_group"`
 	CheckpointVersion    uint64        `json:"checkpoint_version"`
 	BackupVersion        uint64        `json:"backup_version"`
+	ReplacedVersion      *uint64       `json:"replaced_version"`
 	RemovedUpdateCount   uint64        `json:"removed_update_count"`
 	DiscardedUpdateCount int           `json:"discarded_update_count"`
 	DroppedUpdateCount   int           `json:"dropped_update_count"`
@@ -146,7 +147,9 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 		action = fmt.Sprintf("created this task with a new base model and %s of task %q", formatCount(evidence.GroupCount, "group"), evidence.Predecessor)
 	case api.EventRestore:
 		action = fmt.Sprintf("restored the backup of version %d", evidence.BackupVersion)
-		if evidence.RemovedUpdateCount > 0 {
+		if evidence.ReplacedVersion != nil {
+			action += fmt.Sprintf(" over version %d, which removed %s", *evidence.ReplacedVersion, formatCount(int(evidence.RemovedUpdateCount), "update"))
+		} else if evidence.RemovedUpdateCount > 0 {
 			action += fmt.Sprintf(", without the private task's unreleased updates (%d)", evidence.RemovedUpdateCount)
 		}
 	default:

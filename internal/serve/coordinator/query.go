@@ -121,7 +121,18 @@ func isEventOfGroup(view *ledger.View, record *ledgerpb.Event, group uint64) boo
 	if record.Group == 0 && (record.Type == string(api.EventPause) || record.Type == string(api.EventResume)) {
 		return view.WasLive(group, record.Sequence)
 	}
-	return slices.Contains(listEventGroups(record), group) || ledger.FindRestoredGroup(record) == group
+	// A replacement changes every live group.
+	if isReplacement(record) && view.WasLive(group, record.Sequence) {
+		return true
+	}
+	return slices.ContainsFunc(ledger.ExpandEvent(record), func(part *ledgerpb.Event) bool {
+		return slices.Contains(listEventGroups(part), group) || ledger.FindRestoredGroup(part) == group
+	})
+}
+
+func isReplacement(record *ledgerpb.Event) bool {
+	var evidence eventEvidence
+	return record.Type == string(api.EventRestore) && json.Unmarshal(record.Evidence, &evidence) == nil && evidence.ReplacedVersion != nil
 }
 
 func listEventGroups(record *ledgerpb.Event) []uint64 {
@@ -142,6 +153,9 @@ func convertEvent(view *ledger.View, record *ledgerpb.Event) api.Event {
 		event.Labels = append(event.Labels, getLabel(group))
 	}
 	event.Description = describeEvent(event, getLabel)
+	for _, part := range record.Parts {
+		event.Parts = append(event.Parts, convertEvent(view, part))
+	}
 	return event
 }
 

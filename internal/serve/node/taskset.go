@@ -176,6 +176,15 @@ func (n *Node) RestoreTask(ctx context.Context, name string, input io.Reader) (e
 	return event, err
 }
 
+// ReplaceTask is RestoreTask for coordinator.Coordinator.Replace.
+func (n *Node) ReplaceTask(ctx context.Context, name string, input io.Reader) (event api.Event, _ error) {
+	err := n.installTask(ctx, name, func(task *runningTask, ctx context.Context) (err error) {
+		event, err = task.coordinator.Replace(ctx, input)
+		return err
+	})
+	return event, err
+}
+
 // installTask adds a task, and calls install to give it a model. If that fails, it deletes the task again unless it has one.
 func (n *Node) installTask(ctx context.Context, name string, install func(*runningTask, context.Context) error) (err error) {
 	if name == api.DefaultTaskName {

@@ -57,5 +57,10 @@ func streamBackup(e *exchange, knownDigests []blob.Digest) error {
 }
 
 func (s *Server) restoreBackup(e *exchange) error {
+	if replaces, err := e.parseQueryBoolean(api.ReplaceParameter); err != nil {
+		return err
+	} else if replaces {
+		return e.writeResult(s.tasks.ReplaceTask(e.ctx, e.taskName, streamReader{e}))
+	}
 	return e.writeResult(s.tasks.RestoreTask(e.ctx, e.taskName, streamReader{e}))
 }

@@ -56,6 +56,7 @@ type TaskSet interface {
 	CreateTask(ctx context.Context, name string, body []byte, options ...api.CreateOption) (created api.Task, isNew bool, err error)
 	CreateSuccessor(ctx context.Context, name, predecessorName string, body []byte, options ...api.CreateOption) (created api.Task, isNew bool, err error)
 	RestoreTask(ctx context.Context, name string, reader io.Reader) (api.Event, error)
+	ReplaceTask(ctx context.Context, name string, reader io.Reader) (api.Event, error)
 	DeleteTask(ctx context.Context, name string) error
 	// These two apply to every task.
 	SetClientBlocked(ctx context.Context, clientID string, blocked bool) error

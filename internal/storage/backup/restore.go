@@ -28,7 +28,7 @@ const (
 	maxRestoreCount = 64
 )
 
-// Target is the task that a restore creates.
+// Target is the task that a restore creates or replaces.
 type Target struct {
 	Name string
 	// DefaultLedger is that of the default task, which records the unblocks that precede this one.
@@ -38,6 +38,8 @@ type Target struct {
 	Retention *replicated.Retention
 	// CheckState can refuse the task before the last step.
 	CheckState func(*catalog.State) error
+	// AddChunkBytes, if set, can refuse each chunk before it is stored. It is called concurrently.
+	AddChunkBytes func(byteCount int) error
 }
 
 // Restore loads a backup into a ledger that has no task. Until its last step it has no visible effect.
@@ -46,51 +48,14 @@ type Target struct {
 // restored twice. So the numbering continues from a value derived from now, which no earlier generation reached.
 func Restore(ctx context.Context, target Target, input io.Reader, now time.Time) (eventSequence uint64, _ error) {
 	replica, store, namespace, stamp := target.Ledger, target.Store, target.Retention.ID, target.Retention.Stamp
-	reader, err := newFrameReader(input)
-	if err != nil {
-		return 0, err
-	}
 	// A node that rejoins before the task exists does not fetch its blobs.
 	membershipIndex := replica.Replica.GetMembershipIndex()
 	control := replica.GetView().Control
-	converter := &migration.Backup{FormatVersion: reader.frames.GetVersion()}
-	importEntries := func(ctx context.Context, entries *ledgerpb.Import) error {
-		if err := clearLiftedBlocks(target.DefaultLedger, entries.Clients); err != nil {
-			return err
-		}
+	state, err := target.loadBackup(ctx, input, control.Voters, func(ctx context.Context, entries *ledgerpb.Import) error {
 		return proposeImport(ctx, replica, namespace, entries)
-	}
-	state, err := importRecords(ctx, reader, func(ctx context.Context, record *backuppb.Record) error {
-		if entries := record.GetEntries(); entries != nil {
-			return importEntries(ctx, converter.ConvertEntries(entries))
-		}
-		if digest := record.GetOmittedDigest(); digest != nil {
-			return fmt.Errorf("%w: it is incremental, and omits chunk %x", ErrInvalid, digest)
-		}
-		// Once the task exists, each node fetches those chunks that it needs whole.
-		var batch catalog.Batch
-		batch.AddChunk(record.GetBlob())
-		return store.Replicate(ctx, &batch, stamp, control.Voters)
 	})
 	if err != nil {
 		return 0, err
-	}
-	if state.Task == nil || state.Catalog == nil {
-		return 0, fmt.Errorf("%w: the last record has no task or no catalog", ErrInvalid)
-	}
-	remaining, err := converter.ConvertState(ctx, state, store, stamp, control.Voters)
-	if err != nil {
-		return 0, fmt.Errorf("convert the backup of format %d: %w", converter.FormatVersion, err)
-	}
-	for clients := range slices.Chunk(remaining.Clients, maxClientsPerRecord) {
-		if err := importEntries(ctx, &ledgerpb.Import{Clients: clients}); err != nil {
-			return 0, err
-		}
-	}
-	for samples := range slices.Chunk(remaining.Samples, maxSamplesPerRecord) {
-		if err := importEntries(ctx, &ledgerpb.Import{Samples: samples}); err != nil {
-			return 0, err
-		}
 	}
 	restored, formerOffset := state.Catalog, state.Task.Windows.GetOffsetMilliseconds()
 	record := &ledgerpb.Restore{BackupVersion: restored.Version}
@@ -104,9 +69,7 @@ func Restore(ctx context.Context, target Target, input io.Reader, now time.Time)
 		skipSpentWindows(state, list)
 		evidence = fmt.Appendf(nil, `{"backup_version":%d,"removed_update_count":%d}`, restored.Version, removedCount)
 	}
-	firstNumber := uint64(now.Unix())*numbersPerSecond + uint64(now.Nanosecond())*numbersPerSecond/uint64(time.Second)
-	// An earlier restore in this cluster may have used a clock that is ahead of this node's.
-	firstNumber = max(firstNumber, list.GetMaxDeletedCounter()+numbersPerSecond)
+	firstNumber := computeFirstNumber(now, list)
 	restored.Version = max(firstNumber, restored.Version+numbersPerSecond)
 	restored.NextSeedId = max(firstNumber, restored.NextSeedId+numbersPerSecond)
 	restored.SettingsVersion = restored.Version
@@ -128,6 +91,69 @@ func Restore(ctx context.Context, target Target, input io.Reader, now time.Time)
 		err = nil
 	}
 	return restored.EventCount + 1, err
+}
+
+// loadBackup stores the chunks of input, and returns its state. It calls visitEntries concurrently.
+func (target Target) loadBackup(
+	ctx context.Context, input io.Reader, voters []uint64, visitEntries func(context.Context, *ledgerpb.Import) error,
+) (*ledgerpb.CreateTask, error) {
+	store, stamp := target.Store, target.Retention.Stamp
+	reader, err := newFrameReader(input)
+	if err != nil {
+		return nil, err
+	}
+	converter := &migration.Backup{FormatVersion: reader.frames.GetVersion()}
+	importEntries := func(ctx context.Context, entries *ledgerpb.Import) error {
+		if err := clearLiftedBlocks(target.DefaultLedger, entries.Clients); err != nil {
+			return err
+		}
+		return visitEntries(ctx, entries)
+	}
+	state, err := importRecords(ctx, reader, func(ctx context.Context, record *backuppb.Record) error {
+		if entries := record.GetEntries(); entries != nil {
+			return importEntries(ctx, converter.ConvertEntries(entries))
+		}
+		if digest := record.GetOmittedDigest(); digest != nil {
+			return fmt.Errorf("%w: it is incremental, and omits chunk %x", ErrInvalid, digest)
+		}
+		if target.AddChunkBytes != nil {
+			if err := target.AddChunkBytes(len(record.GetBlob())); err != nil {
+				return err
+			}
+		}
+		// Once the task exists, each node fetches those chunks that it needs whole.
+		var batch catalog.Batch
+		batch.AddChunk(record.GetBlob())
+		return store.Replicate(ctx, &batch, stamp, voters)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if state.Task == nil || state.Catalog == nil {
+		return nil, fmt.Errorf("%w: the last record has no task or no catalog", ErrInvalid)
+	}
+	remaining, err := converter.ConvertState(ctx, state, store, stamp, voters)
+	if err != nil {
+		return nil, fmt.Errorf("convert the backup of format %d: %w", converter.FormatVersion, err)
+	}
+	for clients := range slices.Chunk(remaining.Clients, maxClientsPerRecord) {
+		if err := importEntries(ctx, &ledgerpb.Import{Clients: clients}); err != nil {
+			return nil, err
+		}
+	}
+	for samples := range slices.Chunk(remaining.Samples, maxSamplesPerRecord) {
+		if err := importEntries(ctx, &ledgerpb.Import{Samples: samples}); err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+// computeFirstNumber returns the lowest version and seed ID of a restore at now.
+func computeFirstNumber(now time.Time, list *ledgerpb.TaskList) uint64 {
+	firstNumber := uint64(now.Unix())*numbersPerSecond + uint64(now.Nanosecond())*numbersPerSecond/uint64(time.Second)
+	// An earlier restore in this cluster may have used a clock that is ahead of this node's.
+	return max(firstNumber, list.GetMaxDeletedCounter()+numbersPerSecond)
 }
 
 func proposeImport(ctx context.Context, replica *replicated.Ledger, namespace uint32, entries *ledgerpb.Import) error {

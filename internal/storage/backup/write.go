@@ -85,6 +85,7 @@ func Write(ctx context.Context, replica *replicated.Ledger, retention *replicate
 		return err
 	}
 	state := &ledgerpb.CreateTask{Task: view.Control.Task, Catalog: view.Catalog, Counters: counters.Encode()}
+	state.BackupEpoch = view.FindRetention(retention.ID).Epoch
 	if view.IsPrivate() {
 		if state, err = encodePrivateState(state, startTime); err != nil {
 			return err

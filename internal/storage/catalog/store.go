@@ -147,6 +147,7 @@ func (s *Store) decodeRecords(ctx context.Context, view *ledger.View, previous *
 		Layout: engine.GetLayout(state.Task), Version: state.GetVersion(), TaskTime: state.GetTaskTime(), ClientCount: view.Counters.CountActiveClients(),
 		NextSeedID: view.Catalog.NextSeedId, Pool: grouping.NewPool(settings.Grouping, decoded.Seeds), Groups: decoded.Groups, InitialModel: engine.Values(state.Task.InitialParameters),
 	}
+	state.ReplacedVersion = view.Control.Task.GetReplacedVersion()
 	if state.NodeCount = len(view.Control.Voters); view.IsPrivate() {
 		state.Privacy = privacy.NewMechanism(*state.Task.Privacy)
 		state.Privacy.Schedule = ledger.DecodeSchedule(view.Control.Task.Windows)

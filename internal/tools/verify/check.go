@@ -84,12 +84,13 @@ func CheckHistory(history *History) []CheckResult {
 		omittedNames = append(omittedNames, CheckMarks, CheckMarkWeights)
 	}
 	var results []CheckResult
+	lastGeneration := history.selectLastGeneration()
 	for _, checker := range checkers {
 		if slices.Contains(omittedNames, checker.name) {
 			continue
 		}
 		result := CheckResult{Name: checker.name, Promise: checker.promise}
-		if checker.check(history, &result); result.ObservationCount+result.ViolationCount == 0 && checker.isApplicable(history) {
+		if checker.check(history, &result); result.ObservationCount+result.ViolationCount == 0 && checker.isApplicable(lastGeneration) {
 			result.addViolation("the check applies to this run, but has no observation")
 		}
 		results = append(results, result)

@@ -113,7 +113,9 @@ func (p windowPair) hasEvent(events []api.Event, matches func(api.Event) bool) b
 }
 
 func (p windowPair) isOperatorMerge(event api.Event) bool {
-	return event.Source == operatorSource && event.Successor != 0 && max(p.computeShare(event.Group), p.computeShare(event.Successor)) > lostShare
+	// A restore can undo any split.
+	return event.Type == api.EventRestore ||
+		event.Source == operatorSource && event.Successor != 0 && max(p.computeShare(event.Group), p.computeShare(event.Successor)) > lostShare
 }
 
 // isForeignMerge reports whether event merges a group of the community into one that did not serve it.

@@ -12,7 +12,7 @@ func checkEvents(history *History, result *CheckResult) {
 	operatorEventCount := 0
 	for index, event := range history.Events {
 		digests[index] = computeEventDigest(event)
-		if event.Source == operatorSource {
+		if event.Source == operatorSource && event.Type != api.EventRestore {
 			operatorEventCount++
 		}
 	}
@@ -52,26 +52,33 @@ func replayEvents(history *History, result *CheckResult) {
 		for ; len(lists) > 0 && lists[0].Version < event.Version; lists = lists[1:] {
 			compareGroupList(lists[0], isLive, result)
 		}
-		_, isChildReused := isLive[event.Child]
-		switch {
-		case event.Sequence != previous.Sequence+1 || event.Version < previous.Version:
+		if event.Sequence != previous.Sequence+1 || event.Version < previous.Version {
 			result.addViolation("event %d at version %d follows event %d at version %d",
 				event.Sequence, event.Version, previous.Sequence, previous.Version)
-		case event.Group != 0 && !isLive[event.Group], event.Successor != 0 && (!isLive[event.Successor] || event.Successor == event.Group):
-			result.addViolation("%s event %d needs live groups, got %d and %d", event.Type, event.Sequence, event.Group, event.Successor)
-		case isChildReused:
-			result.addViolation("%s event %d reuses group ID %d", event.Type, event.Sequence, event.Child)
 		}
-		if event.Child != 0 {
-			isLive[event.Child] = true
-		}
-		if event.Successor != 0 {
-			isLive[event.Group] = false
+		for _, part := range expandEvent(event) {
+			replayEvent(part, isLive, result)
 		}
 		previous = event
 	}
 	for _, list := range lists {
 		compareGroupList(list, isLive, result)
+	}
+}
+
+func replayEvent(event api.Event, isLive map[uint64]bool, result *CheckResult) {
+	_, isChildReused := isLive[event.Child]
+	switch {
+	case event.Group != 0 && !isLive[event.Group], event.Successor != 0 && (!isLive[event.Successor] || event.Successor == event.Group):
+		result.addViolation("%s event %d needs live groups, got %d and %d", event.Type, event.Sequence, event.Group, event.Successor)
+	case isChildReused:
+		result.addViolation("%s event %d reuses group ID %d", event.Type, event.Sequence, event.Child)
+	}
+	if event.Child != 0 {
+		isLive[event.Child] = true
+	}
+	if event.Successor != 0 {
+		isLive[event.Group] = false
 	}
 }
 

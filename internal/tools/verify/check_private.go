@@ -100,14 +100,15 @@ func checkNoisyMarks(history *History, result *CheckResult) {
 		applied := map[uint64][]*Update{}
 		for _, update := range updates {
 			receipt := update.Receipts[0]
-			if group := groups.resolveGroup(receipt.Group, list.Version); isApplied(list, group, receipt.Epoch) {
+			if group := groups.locateUpdate(receipt, list.Version); isApplied(list, group, receipt.Epoch) {
 				applied[group] = append(applied[group], update)
 			}
 		}
 		for _, group := range list.Groups {
 			change := history.ServedModels[index][group.ID].NoisyChange
 			isStep := change != nil && !slices.ContainsFunc(history.Events, func(event api.Event) bool {
-				return event.Successor == group.ID && event.Version > history.GroupLists[index-1].Version && event.Version <= list.Version
+				isEdit := event.Successor == group.ID || event.Type == api.EventRestore
+				return isEdit && event.Version > history.GroupLists[index-1].Version && event.Version <= list.Version
 			})
 			for position, update := range applied[group.ID] {
 				var class *[]float64

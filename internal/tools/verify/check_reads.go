@@ -80,11 +80,11 @@ func checkRoutes(history *History, result *CheckResult) {
 // checkFinalSubstitutes verifies the substitutes that no live group serves: the initial model is that of
 // a group without a release, and the model of a group that is gone never changes.
 func checkFinalSubstitutes(history *History, result *CheckResult) {
-	groups, servedDigests, finalDigests := history.buildLineage(), history.indexServedDigests(), map[uint64]uint64{}
+	groups, servedDigests, finalDigests := history.buildLineage(), history.indexServedDigests(), map[groupEpoch]uint64{}
 	for _, list := range history.GroupLists {
 		for _, group := range list.Groups {
 			if digest, isRead := servedDigests[groupEpoch{group.ID, list.Version}]; isRead && group.ReleasedVersion == 0 {
-				finalDigests[0] = digest
+				finalDigests[groupEpoch{}] = digest
 			}
 		}
 	}
@@ -93,32 +93,37 @@ func checkFinalSubstitutes(history *History, result *CheckResult) {
 		if read.Substitute == nil || id != 0 && groups.resolveGroup(id, read.Version) == id {
 			continue
 		}
-		if finalDigests[id] = cmp.Or(finalDigests[id], read.BodyDigest); finalDigests[id] != read.BodyDigest {
+		key := groupEpoch{group: id}
+		if id != 0 {
+			key.epoch = uint64(groups.getGeneration(read.Version))
+		}
+		if finalDigests[key] = cmp.Or(finalDigests[key], read.BodyDigest); finalDigests[key] != read.BodyDigest {
 			result.addViolation("endpoint %d served a changed model for %s %d at version %d", read.EndpointIndex, api.HeaderModelGroup, id, read.Version)
 		}
 	}
 }
 
 // checkModelBodies detects old bytes under a new version number: a group has one body at each version,
-// and a body that was replaced never returns. The load requests no rollback.
+// and a body that was replaced returns only by a restore. The load requests no rollback.
 func checkModelBodies(history *History, result *CheckResult) {
 	type model struct {
-		group uint64
-		kind  ModelKind
+		group      uint64
+		kind       ModelKind
+		generation int
 	}
 	type modelBody struct {
 		model
 		digest uint64
 	}
 	latest, isReplaced := map[model]Read{}, map[modelBody]bool{}
-	byVersion := slices.Clone(history.Reads)
+	byVersion, replacements := slices.Clone(history.Reads), history.listReplacements()
 	slices.SortStableFunc(byVersion, func(a, b Read) int { return cmp.Compare(a.Version, b.Version) })
 	for _, read := range byVersion {
 		// A reply without a model would have the key of the initial model.
 		if read.Group == 0 {
 			continue
 		}
-		key := model{read.getModelGroup(), read.Kind}
+		key := model{read.getModelGroup(), read.Kind, replacements.getGeneration(read.Version)}
 		previous, found := latest[key]
 		switch {
 		case !found || read.BodyDigest == previous.BodyDigest:

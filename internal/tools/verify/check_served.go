@@ -71,7 +71,7 @@ func checkServedMarks(history *History, result *CheckResult) {
 		presentCounts, absent := map[uint64]uint64{}, map[uint64][]*Update{}
 		for _, update := range updates {
 			receipt := update.Receipts[0]
-			group := groups.resolveGroup(receipt.Group, list.Version)
+			group := groups.locateUpdate(receipt, list.Version)
 			canBeApplied := receipt.Epoch <= list.Version && served[group].Marks != nil
 			switch {
 			case canBeApplied && served[group].Marks.Bit(update.Mark) == 1:

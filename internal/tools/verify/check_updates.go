@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/aggregator"
 )
 
@@ -52,7 +53,7 @@ func checkCounters(history *History, result *CheckResult) {
 	for _, list := range history.GroupLists {
 		expected, minApplied := map[uint64]uint64{}, map[uint64]uint64{}
 		for key, count := range counts {
-			group := groups.resolveGroup(key.group, list.Version)
+			group := groups.locateUpdate(api.Receipt{Group: key.group, Epoch: key.epoch}, list.Version)
 			if key.epoch <= list.Version {
 				expected[group] += count
 			}
@@ -69,11 +70,16 @@ func checkCounters(history *History, result *CheckResult) {
 	}
 	acknowledgedCount := uint64(len(acknowledged))
 	for _, status := range history.FinalStatuses {
+		// A replacement discards the unpublished updates.
+		if len(groups.replacements) > 0 {
+			status.AppliedUpdateCount += status.DiscardedUpdateCount
+		}
 		if !isInRange(status.AcceptedUpdateCount, acknowledgedCount) || !isInRange(status.AppliedUpdateCount, acknowledgedCount) {
 			result.addViolation("node %d counts %d accepted and %d applied updates, but %d were acknowledged",
 				status.NodeID, status.AcceptedUpdateCount, status.AppliedUpdateCount, acknowledgedCount)
 		}
 	}
+	checkRemovedCounts(history, result)
 }
 
 // checkRefusedUpdates searches the models and the later check-ins for each refused update.
@@ -104,6 +110,7 @@ func checkRefusedUpdates(history *History, result *CheckResult) {
 // A marked update is the only one with a non-zero delta at its parameter, which starts at zero.
 // A split copies that parameter and a merge takes a convex combination. So, whatever the step rule,
 // its largest magnitude over all groups rises exactly once, in the receipt's epoch, and stays above zero.
+// A replacement can change it in any way, and must leave it at zero exactly if it removes the update.
 func checkMarks(history *History, result *CheckResult) {
 	changes := history.groupMarkChanges()
 	groups := history.buildLineage()
@@ -116,16 +123,23 @@ func checkMarks(history *History, result *CheckResult) {
 		}
 		result.ObservationCount++
 		receipt := update.Receipts[0]
-		finalGroup := groups.resolveGroup(receipt.Group, finalVersion)
-		model := history.FinalModels[finalGroup]
+		finalGroup := groups.locateUpdate(receipt, finalVersion)
+		model, isRemoved := history.FinalModels[finalGroup], finalGroup == 0 && len(groups.replacements) > 0
+		isWithinGeneration := func(change MarkChange) bool {
+			return groups.getGeneration(change.PreviousVersion) == groups.getGeneration(change.Version)
+		}
 		switch {
-		case len(own) == 0:
+		case len(own) == 0 && !isRemoved:
 			result.addViolation("%v is lost: it never reached a model", update)
-		case len(own) > 1:
+		case len(own) > 1 && slices.ContainsFunc(own[1:], isWithinGeneration):
 			result.addViolation("%v was applied again or removed: %+v", update, own)
-		case receipt.Epoch > own[0].Version,
-			isApplied(history.findGroupList(own[0].PreviousVersion), groups.resolveGroup(receipt.Group, own[0].PreviousVersion), receipt.Epoch):
+		case len(own) > 0 && (receipt.Epoch > own[0].Version || isWithinGeneration(own[0]) &&
+			isApplied(history.findGroupList(own[0].PreviousVersion), groups.locateUpdate(receipt, own[0].PreviousVersion), receipt.Epoch)):
 			result.addViolation("%v was applied in another epoch: %+v", update, own[0])
+		case isRemoved:
+			if len(own) > 0 && own[len(own)-1].Value != 0 {
+				result.addViolation("%v is in a final model, although a restore has removed it: %+v", update, own)
+			}
 		case model == nil || !(model[update.Mark] > 0):
 			result.addViolation("%v is missing from the final model of group %d", update, finalGroup)
 		}

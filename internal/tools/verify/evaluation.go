@@ -92,7 +92,7 @@ func (h *History) indexServedDigests() map[groupEpoch]uint64 {
 // checkReleases verifies that each model that a checked group begins to serve is, bit for bit, one that clients reported as better.
 // Faults leave most versions without a group list, so a later one that names the release's trial counts too.
 func checkReleases(history *History, result *CheckResult) {
-	servedDigests := history.indexServedDigests()
+	servedDigests, replacements := history.indexServedDigests(), history.listReplacements()
 	wasChecked, isObserved := map[groupEpoch]bool{}, map[groupEpoch]bool{}
 	for _, list := range history.GroupLists {
 		for _, group := range list.Groups {
@@ -100,6 +100,10 @@ func checkReleases(history *History, result *CheckResult) {
 			release, trial := groupEpoch{group.ID, group.ReleasedVersion}, group.Release.LastTrial
 			isFromTrial := trial != nil && trial.Version == release.epoch && trial.Verdict == "passed"
 			if !isFromTrial && (!wasChecked[release] || !wasChecked[groupEpoch{group.ID, release.epoch - 1}]) {
+				continue
+			}
+			// The versions between two generations do not exist.
+			if replacements.getGeneration(release.epoch) != replacements.getGeneration(list.Version) {
 				continue
 			}
 			for version := release.epoch; version <= list.Version && !isObserved[release]; version++ {

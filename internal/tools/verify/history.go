@@ -197,19 +197,22 @@ func computeEventDigest(event api.Event) uint64 {
 type lineage struct {
 	endEvents     map[uint64]api.Event
 	firstVersions map[uint64]uint64
+	replacements
 }
 
 func (h *History) buildLineage() lineage {
-	result := lineage{endEvents: map[uint64]api.Event{}, firstVersions: map[uint64]uint64{}}
+	result := lineage{endEvents: map[uint64]api.Event{}, firstVersions: map[uint64]uint64{}, replacements: h.listReplacements()}
 	for _, group := range h.GroupLists[0].Groups {
 		result.firstVersions[group.ID] = 0
 	}
 	for _, event := range h.Events {
-		if event.Child != 0 {
-			result.firstVersions[event.Child] = event.Version
-		}
-		if event.Successor != 0 {
-			result.endEvents[event.Group] = event
+		for _, part := range expandEvent(event) {
+			if part.Child != 0 {
+				result.firstVersions[part.Child] = part.Version
+			}
+			if part.Successor != 0 {
+				result.endEvents[part.Group] = part
+			}
 		}
 	}
 	return result

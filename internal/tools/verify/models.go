@@ -157,7 +157,7 @@ func (h *History) estimateMarkWeights(list api.GroupList, parameterCount int) ma
 	groups := h.buildLineage()
 	for _, update := range h.listAcknowledged() {
 		receipt := update.Receipts[0]
-		group := groups.resolveGroup(receipt.Group, list.Version)
+		group := groups.locateUpdate(receipt, list.Version)
 		if model := weights[group]; model != nil && update.Mark != noMark && isApplied(list, group, receipt.Epoch) {
 			model[update.Mark] = float32(receipt.Balance)
 		}

@@ -70,7 +70,7 @@ func (x ChangeClient_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeClient_Action.Descriptor instead.
 func (ChangeClient_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Command is the body of a Raft entry. Applying a command a second time changes nothing.
@@ -97,6 +97,7 @@ type Command struct {
 	//	*Command_AddRetention
 	//	*Command_DeleteRetention
 	//	*Command_RecordBackup
+	//	*Command_ReplaceTask
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The task whose ledger applies the command. The default task has number 0.
 	TaskNumber    uint64 `protobuf:"varint,15,opt,name=task_number,json=taskNumber,proto3" json:"task_number,omitempty"`
@@ -310,6 +311,15 @@ func (x *Command) GetRecordBackup() int64 {
 	return 0
 }
 
+func (x *Command) GetReplaceTask() *ReplaceTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ReplaceTask); ok {
+			return x.ReplaceTask
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTaskNumber() uint64 {
 	if x != nil {
 		return x.TaskNumber
@@ -397,6 +407,10 @@ type Command_RecordBackup struct {
 	RecordBackup int64 `protobuf:"varint,130,opt,name=record_backup,json=recordBackup,proto3,oneof"`
 }
 
+type Command_ReplaceTask struct {
+	ReplaceTask *ReplaceTask `protobuf:"bytes,131,opt,name=replace_task,json=replaceTask,proto3,oneof"`
+}
+
 func (*Command_CreateTask) isCommand_Kind() {}
 
 func (*Command_AcceptBatch) isCommand_Kind() {}
@@ -432,6 +446,8 @@ func (*Command_AddRetention) isCommand_Kind() {}
 func (*Command_DeleteRetention) isCommand_Kind() {}
 
 func (*Command_RecordBackup) isCommand_Kind() {}
+
+func (*Command_ReplaceTask) isCommand_Kind() {}
 
 // Part is a slice of an encoded Publish or CreateTask that exceeds a Raft entry. The last part applies that command.
 type Part struct {
@@ -868,7 +884,9 @@ type CreateTask struct {
 	Counters *Counters `protobuf:"bytes,4,opt,name=counters,proto3" json:"counters,omitempty"`
 	Events   []*Event  `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
 	// If not 0, the stamp of the blobs. The command is rejected unless a retention record still has it.
-	Stamp         uint64 `protobuf:"varint,7,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp uint64 `protobuf:"varint,7,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Set in a backup, unless it is of an earlier release: the last epoch whose updates it has.
+	BackupEpoch   uint64 `protobuf:"varint,130,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +963,153 @@ func (x *CreateTask) GetStamp() uint64 {
 	return 0
 }
 
+func (x *CreateTask) GetBackupEpoch() uint64 {
+	if x != nil {
+		return x.BackupEpoch
+	}
+	return 0
+}
+
+// ReplaceTask installs the catalog of a backup in a live task. See replace.go.
+type ReplaceTask struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Generation  uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	RetentionId uint32                 `protobuf:"fixed32,2,opt,name=retention_id,json=retentionId,proto3" json:"retention_id,omitempty"`
+	// The length of Retention.erased_clients that the catalog accounts for.
+	ErasureCount uint32 `protobuf:"varint,3,opt,name=erasure_count,json=erasureCount,proto3" json:"erasure_count,omitempty"`
+	// Its event count is that of the live catalog, whose groups the parts of event turn into these.
+	Catalog *Catalog `protobuf:"bytes,4,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	// The ledger sets its evidence.
+	Event *Event `protobuf:"bytes,5,opt,name=event,proto3" json:"event,omitempty"`
+	// The backup's records for which MergeClient has changed the live one.
+	Clients       []*ClientEntry `protobuf:"bytes,6,rep,name=clients,proto3" json:"clients,omitempty"`
+	BackupVersion uint64         `protobuf:"varint,7,opt,name=backup_version,json=backupVersion,proto3" json:"backup_version,omitempty"`
+	// The backup's accepted update count and Task.removed_ranges. Both are empty if it is of another history.
+	AcceptedUpdateCount uint64        `protobuf:"varint,8,opt,name=accepted_update_count,json=acceptedUpdateCount,proto3" json:"accepted_update_count,omitempty"`
+	RemovedRanges       []*IndexRange `protobuf:"bytes,12,rep,name=removed_ranges,json=removedRanges,proto3" json:"removed_ranges,omitempty"`
+	// The updates of the backup that cannot be restored.
+	DroppedUpdateCount uint64 `protobuf:"varint,9,opt,name=dropped_update_count,json=droppedUpdateCount,proto3" json:"dropped_update_count,omitempty"`
+	// In a private task: the task time plus the offset of the windows that the backup's origin can have reached.
+	SpentMilliseconds uint64 `protobuf:"varint,10,opt,name=spent_milliseconds,json=spentMilliseconds,proto3" json:"spent_milliseconds,omitempty"`
+	BackupEpoch       uint64 `protobuf:"varint,11,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ReplaceTask) Reset() {
+	*x = ReplaceTask{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceTask) ProtoMessage() {}
+
+func (x *ReplaceTask) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceTask.ProtoReflect.Descriptor instead.
+func (*ReplaceTask) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReplaceTask) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReplaceTask) GetRetentionId() uint32 {
+	if x != nil {
+		return x.RetentionId
+	}
+	return 0
+}
+
+func (x *ReplaceTask) GetErasureCount() uint32 {
+	if x != nil {
+		return x.ErasureCount
+	}
+	return 0
+}
+
+func (x *ReplaceTask) GetCatalog() *Catalog {
+	if x != nil {
+		return x.Catalog
+	}
+	return nil
+}
+
+func (x *ReplaceTask) GetEvent() *Event {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *ReplaceTask) GetClients() []*ClientEntry {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *ReplaceTask) GetBackupVersion() uint64 {
+	if x != nil {
+		return x.BackupVersion
+	}
+	return 0
+}
+
+func (x *ReplaceTask) GetAcceptedUpdateCount() uint64 {
+	if x != nil {
+		return x.AcceptedUpdateCount
+	}
+	return 0
+}
+
+func (x *ReplaceTask) GetRemovedRanges() []*IndexRange {
+	if x != nil {
+		return x.RemovedRanges
+	}
+	return nil
+}
+
+func (x *ReplaceTask) GetDroppedUpdateCount() uint64 {
+	if x != nil {
+		return x.DroppedUpdateCount
+	}
+	return 0
+}
+
+func (x *ReplaceTask) GetSpentMilliseconds() uint64 {
+	if x != nil {
+		return x.SpentMilliseconds
+	}
+	return 0
+}
+
+func (x *ReplaceTask) GetBackupEpoch() uint64 {
+	if x != nil {
+		return x.BackupEpoch
+	}
+	return 0
+}
+
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -966,13 +1131,17 @@ type Task struct {
 	Restores []*Restore `protobuf:"bytes,20,rep,name=restores,proto3" json:"restores,omitempty"`
 	// If not 0, a GroupSample up to this version can hold the losses of one client. The next erasure deletes all their losses.
 	MaxPersonalSampleVersion uint64 `protobuf:"varint,100,opt,name=max_personal_sample_version,json=maxPersonalSampleVersion,proto3" json:"max_personal_sample_version,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The version of the last ReplaceTask, or 0. It has withdrawn the entries and discarded the models of all earlier versions.
+	ReplacedVersion uint64 `protobuf:"varint,130,opt,name=replaced_version,json=replacedVersion,proto3" json:"replaced_version,omitempty"`
+	// The accepted updates that replacements have removed, in increasing order.
+	RemovedRanges []*IndexRange `protobuf:"bytes,131,rep,name=removed_ranges,json=removedRanges,proto3" json:"removed_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1153,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1166,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Task) GetId() string {
@@ -1077,6 +1246,73 @@ func (x *Task) GetMaxPersonalSampleVersion() uint64 {
 	return 0
 }
 
+func (x *Task) GetReplacedVersion() uint64 {
+	if x != nil {
+		return x.ReplacedVersion
+	}
+	return 0
+}
+
+func (x *Task) GetRemovedRanges() []*IndexRange {
+	if x != nil {
+		return x.RemovedRanges
+	}
+	return nil
+}
+
+// IndexRange has the updates whose Client.index is above after, up to and including last.
+type IndexRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexRange) Reset() {
+	*x = IndexRange{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexRange) ProtoMessage() {}
+
+func (x *IndexRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
+func (*IndexRange) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *IndexRange) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *IndexRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Restore describes a restore of the task. It discarded the models of the versions between backup_version and version.
 type Restore struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1090,7 +1326,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1338,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1351,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Restore) GetBackupVersion() uint64 {
@@ -1155,7 +1391,7 @@ type Windows struct {
 
 func (x *Windows) Reset() {
 	*x = Windows{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1403,7 @@ func (x *Windows) String() string {
 func (*Windows) ProtoMessage() {}
 
 func (x *Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1416,7 @@ func (x *Windows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Windows.ProtoReflect.Descriptor instead.
 func (*Windows) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Windows) GetDurationMilliseconds() uint64 {
@@ -1227,7 +1463,7 @@ type AcceptBatch struct {
 
 func (x *AcceptBatch) Reset() {
 	*x = AcceptBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1475,7 @@ func (x *AcceptBatch) String() string {
 func (*AcceptBatch) ProtoMessage() {}
 
 func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1488,7 @@ func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptBatch.ProtoReflect.Descriptor instead.
 func (*AcceptBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcceptBatch) GetAccepts() []*Accept {
@@ -1285,7 +1521,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1533,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1546,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Accept) GetUpdate() *Update {
@@ -1381,7 +1617,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1629,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1642,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Observation) GetClient() *Client {
@@ -1461,7 +1697,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1709,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1722,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Update) GetClient() []byte {
@@ -1628,7 +1864,7 @@ type UpdateBatch struct {
 
 func (x *UpdateBatch) Reset() {
 	*x = UpdateBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1876,7 @@ func (x *UpdateBatch) String() string {
 func (*UpdateBatch) ProtoMessage() {}
 
 func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1889,7 @@ func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBatch.ProtoReflect.Descriptor instead.
 func (*UpdateBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateBatch) GetEpoch() uint64 {
@@ -1697,7 +1933,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1945,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1958,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetClient() []byte {
@@ -1818,7 +2054,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +2066,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +2079,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -1925,7 +2161,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2173,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2186,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Publish) GetEpoch() uint64 {
@@ -2037,7 +2273,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2285,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2298,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Tally) GetGroup() uint64 {
@@ -2111,7 +2347,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2359,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2372,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Operation) GetId() []byte {
@@ -2188,7 +2424,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2436,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2449,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Outcome) GetOperationId() []byte {
@@ -2257,7 +2493,7 @@ type ChangeClient struct {
 
 func (x *ChangeClient) Reset() {
 	*x = ChangeClient{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2505,7 @@ func (x *ChangeClient) String() string {
 func (*ChangeClient) ProtoMessage() {}
 
 func (x *ChangeClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2518,7 @@ func (x *ChangeClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClient.ProtoReflect.Descriptor instead.
 func (*ChangeClient) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeClient) GetOperationId() []byte {
@@ -2326,7 +2562,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2574,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2587,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Import) GetNamespace() uint32 {
@@ -2392,16 +2628,20 @@ type Retention struct {
 	// Set by the ledger: the stamp of a creation's blobs.
 	Stamp uint64 `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Set by the ledger: the epoch of a backup from its seal, and the counters and the version from the publication of its last update.
-	Epoch         uint64    `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Counters      *Counters `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`
-	Version       uint64    `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	Epoch    uint64    `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Counters *Counters `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`
+	Version  uint64    `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	// Set for a ReplaceTask, which has a stamp too.
+	Replacement bool `protobuf:"varint,8,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	// Set by the ledger: the keys of the clients that were erased since the replacement began.
+	ErasedClients [][]byte `protobuf:"bytes,9,rep,name=erased_clients,json=erasedClients,proto3" json:"erased_clients,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2653,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2666,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Retention) GetId() uint32 {
@@ -2478,6 +2718,20 @@ func (x *Retention) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Retention) GetReplacement() bool {
+	if x != nil {
+		return x.Replacement
+	}
+	return false
+}
+
+func (x *Retention) GetErasedClients() [][]byte {
+	if x != nil {
+		return x.ErasedClients
+	}
+	return nil
+}
+
 // SealRequest asks the leader to seal an open epoch once that has lasted for a duration.
 type SealRequest struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -2491,7 +2745,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2757,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2770,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SealRequest) GetEpoch() uint64 {
@@ -2551,7 +2805,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2817,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2830,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Advance) GetId() []byte {
@@ -2603,7 +2857,7 @@ type RestartEpoch struct {
 
 func (x *RestartEpoch) Reset() {
 	*x = RestartEpoch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2869,7 @@ func (x *RestartEpoch) String() string {
 func (*RestartEpoch) ProtoMessage() {}
 
 func (x *RestartEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2882,7 @@ func (x *RestartEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartEpoch.ProtoReflect.Descriptor instead.
 func (*RestartEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RestartEpoch) GetStamp() uint64 {
@@ -2648,7 +2902,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2914,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2927,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -2722,7 +2976,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2988,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +3001,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -2866,7 +3120,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +3132,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +3145,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Erasure) GetClient() []byte {
@@ -2926,7 +3180,7 @@ type Control struct {
 	MinValidatedVersion uint64 `protobuf:"varint,41,opt,name=min_validated_version,json=minValidatedVersion,proto3" json:"min_validated_version,omitempty"`
 	// The number of blob stamps that creations and restarted epochs have used. See retention.go.
 	StampOffset uint64 `protobuf:"varint,20,opt,name=stamp_offset,json=stampOffset,proto3" json:"stamp_offset,omitempty"`
-	// Oldest first. Without a task they are creations, and with one backups.
+	// Oldest first. Without a task they are creations, and with one backups and at most one replacement.
 	Retentions []*Retention `protobuf:"bytes,50,rep,name=retentions,proto3" json:"retentions,omitempty"`
 	// The request with the shortest duration for the open epoch, if any.
 	SealRequest     *SealRequest `protobuf:"bytes,51,opt,name=seal_request,json=sealRequest,proto3" json:"seal_request,omitempty"`
@@ -2943,7 +3197,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3209,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3222,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -3101,7 +3355,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3367,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3380,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -3210,7 +3464,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3476,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3489,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -3328,7 +3582,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3594,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3607,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -3526,7 +3780,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3792,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3805,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Base) GetEtag() string {
@@ -3605,7 +3859,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3617,7 +3871,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3630,7 +3884,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Entry) GetId() *EntryID {
@@ -3686,7 +3940,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3952,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3965,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *EntryID) GetGroup() uint64 {
@@ -3745,7 +3999,7 @@ type FormerEntry struct {
 
 func (x *FormerEntry) Reset() {
 	*x = FormerEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +4011,7 @@ func (x *FormerEntry) String() string {
 func (*FormerEntry) ProtoMessage() {}
 
 func (x *FormerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +4024,7 @@ func (x *FormerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerEntry.ProtoReflect.Descriptor instead.
 func (*FormerEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FormerEntry) GetModel() []byte {
@@ -3797,7 +4051,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +4063,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +4076,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Withdrawal) GetAfter() *EntryID {
@@ -3853,7 +4107,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +4119,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +4132,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NamedVector) GetName() string {
@@ -3928,7 +4182,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4194,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4207,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -4022,14 +4276,16 @@ type Event struct {
 	// The proposer's wall clock, for display only, or 0 if it is unknown.
 	UnixMilliseconds int64 `protobuf:"varint,60,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
 	// The name of group after a rename.
-	Name          string `protobuf:"bytes,61,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,61,opt,name=name,proto3" json:"name,omitempty"`
+	// The changes of the groups that a ReplaceTask makes. They have the sequence number of their event.
+	Parts         []*Event `protobuf:"bytes,130,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4297,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4310,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -4134,6 +4390,13 @@ func (x *Event) GetName() string {
 	return ""
 }
 
+func (x *Event) GetParts() []*Event {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 // GroupSample is one point of a group's history. The ledger only copies its floating-point values.
 type GroupSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4158,7 +4421,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4170,7 +4433,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4183,7 +4446,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -4274,7 +4537,7 @@ var File_internal_cluster_ledger_ledgerpb_ledger_proto protoreflect.FileDescript
 
 const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xe2\b\n" +
+	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xa2\t\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\vcreate_task\x18\x02 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\n" +
@@ -4296,7 +4559,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rrestart_epoch\x18p \x01(\v2\x19.acfl.ledger.RestartEpochH\x00R\frestartEpoch\x12=\n" +
 	"\radd_retention\x18q \x01(\v2\x16.acfl.ledger.RetentionH\x00R\faddRetention\x12C\n" +
 	"\x10delete_retention\x18r \x01(\v2\x16.acfl.ledger.RetentionH\x00R\x0fdeleteRetention\x12&\n" +
-	"\rrecord_backup\x18\x82\x01 \x01(\x03H\x00R\frecordBackup\x12\x1f\n" +
+	"\rrecord_backup\x18\x82\x01 \x01(\x03H\x00R\frecordBackup\x12>\n" +
+	"\freplace_task\x18\x83\x01 \x01(\v2\x18.acfl.ledger.ReplaceTaskH\x00R\vreplaceTask\x12\x1f\n" +
 	"\vtask_number\x18\x0f \x01(\x04R\n" +
 	"taskNumberB\x06\n" +
 	"\x04kindJ\x04\b\x16\x10\x17J\x04\b\x14\x10\x15\"c\n" +
@@ -4332,7 +4596,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"DeleteTask\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\"\n" +
-	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\"\xfe\x01\n" +
+	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\"\xa2\x02\n" +
 	"\n" +
 	"CreateTask\x12\x1e\n" +
 	"\n" +
@@ -4342,7 +4606,24 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x121\n" +
 	"\bcounters\x18\x04 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12*\n" +
 	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\x12\x14\n" +
-	"\x05stamp\x18\a \x01(\x04R\x05stampJ\x04\b\x06\x10\a\"\xbb\x03\n" +
+	"\x05stamp\x18\a \x01(\x04R\x05stamp\x12\"\n" +
+	"\fbackup_epoch\x18\x82\x01 \x01(\x04R\vbackupEpochJ\x04\b\x06\x10\a\"\xa2\x04\n" +
+	"\vReplaceTask\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12!\n" +
+	"\fretention_id\x18\x02 \x01(\aR\vretentionId\x12#\n" +
+	"\rerasure_count\x18\x03 \x01(\rR\ferasureCount\x12.\n" +
+	"\acatalog\x18\x04 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x12(\n" +
+	"\x05event\x18\x05 \x01(\v2\x12.acfl.ledger.EventR\x05event\x122\n" +
+	"\aclients\x18\x06 \x03(\v2\x18.acfl.ledger.ClientEntryR\aclients\x12%\n" +
+	"\x0ebackup_version\x18\a \x01(\x04R\rbackupVersion\x122\n" +
+	"\x15accepted_update_count\x18\b \x01(\x04R\x13acceptedUpdateCount\x12>\n" +
+	"\x0eremoved_ranges\x18\f \x03(\v2\x17.acfl.ledger.IndexRangeR\rremovedRanges\x120\n" +
+	"\x14dropped_update_count\x18\t \x01(\x04R\x12droppedUpdateCount\x12-\n" +
+	"\x12spent_milliseconds\x18\n" +
+	" \x01(\x04R\x11spentMilliseconds\x12!\n" +
+	"\fbackup_epoch\x18\v \x01(\x04R\vbackupEpoch\"\xa8\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -4356,7 +4637,13 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vpredecessor\x18P \x01(\tR\vpredecessor\x12/\n" +
 	"\x13predecessor_version\x18Q \x01(\x04R\x12predecessorVersion\x120\n" +
 	"\brestores\x18\x14 \x03(\v2\x14.acfl.ledger.RestoreR\brestores\x12=\n" +
-	"\x1bmax_personal_sample_version\x18d \x01(\x04R\x18maxPersonalSampleVersion\"}\n" +
+	"\x1bmax_personal_sample_version\x18d \x01(\x04R\x18maxPersonalSampleVersion\x12*\n" +
+	"\x10replaced_version\x18\x82\x01 \x01(\x04R\x0freplacedVersion\x12?\n" +
+	"\x0eremoved_ranges\x18\x83\x01 \x03(\v2\x17.acfl.ledger.IndexRangeR\rremovedRanges\"6\n" +
+	"\n" +
+	"IndexRange\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"}\n" +
 	"\aRestore\x12%\n" +
 	"\x0ebackup_version\x18\x01 \x01(\x04R\rbackupVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -4482,7 +4769,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\aR\tnamespace\x122\n" +
 	"\aclients\x18\x02 \x03(\v2\x18.acfl.ledger.ClientEntryR\aclients\x12*\n" +
 	"\x06events\x18\x03 \x03(\v2\x12.acfl.ledger.EventR\x06events\x122\n" +
-	"\asamples\x18< \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\"\xc0\x01\n" +
+	"\asamples\x18< \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\"\x89\x02\n" +
 	"\tRetention\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x04R\x04node\x12\x16\n" +
@@ -4490,7 +4777,9 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\x04R\x05stamp\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x121\n" +
 	"\bcounters\x18\x06 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12\x18\n" +
-	"\aversion\x18\a \x01(\x04R\aversion\"\x7f\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\x12 \n" +
+	"\vreplacement\x18\b \x01(\bR\vreplacement\x12%\n" +
+	"\x0eerased_clients\x18\t \x03(\fR\rerasedClients\"\x7f\n" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
 	"\x15duration_milliseconds\x18\x02 \x01(\x04R\x14durationMilliseconds\x12%\n" +
@@ -4629,7 +4918,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vserved_mass\x18\a \x01(\x01H\x00R\n" +
 	"servedMass\x88\x01\x01\x12(\n" +
 	"\x05entry\x18\b \x01(\v2\x12.acfl.ledger.EntryR\x05entryB\x0e\n" +
-	"\f_served_massJ\x04\b\x06\x10\a\"\xcf\x02\n" +
+	"\f_served_massJ\x04\b\x06\x10\a\"\xfa\x02\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x124\n" +
@@ -4642,7 +4931,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05child\x18\b \x01(\x04R\x05child\x12\x1a\n" +
 	"\bevidence\x18\t \x01(\fR\bevidence\x12+\n" +
 	"\x11unix_milliseconds\x18< \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
-	"\x04name\x18= \x01(\tR\x04name\"\xfd\x03\n" +
+	"\x04name\x18= \x01(\tR\x04name\x12)\n" +
+	"\x05parts\x18\x82\x01 \x03(\v2\x12.acfl.ledger.EventR\x05parts\"\xfd\x03\n" +
 	"\vGroupSample\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12+\n" +
 	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\x12\x18\n" +
@@ -4676,7 +4966,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -4688,116 +4978,125 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*NamedTask)(nil),        // 7: acfl.ledger.NamedTask
 	(*DeleteTask)(nil),       // 8: acfl.ledger.DeleteTask
 	(*CreateTask)(nil),       // 9: acfl.ledger.CreateTask
-	(*Task)(nil),             // 10: acfl.ledger.Task
-	(*Restore)(nil),          // 11: acfl.ledger.Restore
-	(*Windows)(nil),          // 12: acfl.ledger.Windows
-	(*AcceptBatch)(nil),      // 13: acfl.ledger.AcceptBatch
-	(*Accept)(nil),           // 14: acfl.ledger.Accept
-	(*Observation)(nil),      // 15: acfl.ledger.Observation
-	(*Update)(nil),           // 16: acfl.ledger.Update
-	(*UpdateBatch)(nil),      // 17: acfl.ledger.UpdateBatch
-	(*Report)(nil),           // 18: acfl.ledger.Report
-	(*Seal)(nil),             // 19: acfl.ledger.Seal
-	(*Publish)(nil),          // 20: acfl.ledger.Publish
-	(*Tally)(nil),            // 21: acfl.ledger.Tally
-	(*Operation)(nil),        // 22: acfl.ledger.Operation
-	(*Outcome)(nil),          // 23: acfl.ledger.Outcome
-	(*ChangeClient)(nil),     // 24: acfl.ledger.ChangeClient
-	(*Import)(nil),           // 25: acfl.ledger.Import
-	(*Retention)(nil),        // 26: acfl.ledger.Retention
-	(*SealRequest)(nil),      // 27: acfl.ledger.SealRequest
-	(*Advance)(nil),          // 28: acfl.ledger.Advance
-	(*RestartEpoch)(nil),     // 29: acfl.ledger.RestartEpoch
-	(*ClientEntry)(nil),      // 30: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 31: acfl.ledger.Client
-	(*Erasure)(nil),          // 32: acfl.ledger.Erasure
-	(*Control)(nil),          // 33: acfl.ledger.Control
-	(*Counters)(nil),         // 34: acfl.ledger.Counters
-	(*Catalog)(nil),          // 35: acfl.ledger.Catalog
-	(*Seed)(nil),             // 36: acfl.ledger.Seed
-	(*Base)(nil),             // 37: acfl.ledger.Base
-	(*Entry)(nil),            // 38: acfl.ledger.Entry
-	(*EntryID)(nil),          // 39: acfl.ledger.EntryID
-	(*FormerEntry)(nil),      // 40: acfl.ledger.FormerEntry
-	(*Withdrawal)(nil),       // 41: acfl.ledger.Withdrawal
-	(*NamedVector)(nil),      // 42: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 43: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 44: acfl.ledger.Event
-	(*GroupSample)(nil),      // 45: acfl.ledger.GroupSample
+	(*ReplaceTask)(nil),      // 10: acfl.ledger.ReplaceTask
+	(*Task)(nil),             // 11: acfl.ledger.Task
+	(*IndexRange)(nil),       // 12: acfl.ledger.IndexRange
+	(*Restore)(nil),          // 13: acfl.ledger.Restore
+	(*Windows)(nil),          // 14: acfl.ledger.Windows
+	(*AcceptBatch)(nil),      // 15: acfl.ledger.AcceptBatch
+	(*Accept)(nil),           // 16: acfl.ledger.Accept
+	(*Observation)(nil),      // 17: acfl.ledger.Observation
+	(*Update)(nil),           // 18: acfl.ledger.Update
+	(*UpdateBatch)(nil),      // 19: acfl.ledger.UpdateBatch
+	(*Report)(nil),           // 20: acfl.ledger.Report
+	(*Seal)(nil),             // 21: acfl.ledger.Seal
+	(*Publish)(nil),          // 22: acfl.ledger.Publish
+	(*Tally)(nil),            // 23: acfl.ledger.Tally
+	(*Operation)(nil),        // 24: acfl.ledger.Operation
+	(*Outcome)(nil),          // 25: acfl.ledger.Outcome
+	(*ChangeClient)(nil),     // 26: acfl.ledger.ChangeClient
+	(*Import)(nil),           // 27: acfl.ledger.Import
+	(*Retention)(nil),        // 28: acfl.ledger.Retention
+	(*SealRequest)(nil),      // 29: acfl.ledger.SealRequest
+	(*Advance)(nil),          // 30: acfl.ledger.Advance
+	(*RestartEpoch)(nil),     // 31: acfl.ledger.RestartEpoch
+	(*ClientEntry)(nil),      // 32: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 33: acfl.ledger.Client
+	(*Erasure)(nil),          // 34: acfl.ledger.Erasure
+	(*Control)(nil),          // 35: acfl.ledger.Control
+	(*Counters)(nil),         // 36: acfl.ledger.Counters
+	(*Catalog)(nil),          // 37: acfl.ledger.Catalog
+	(*Seed)(nil),             // 38: acfl.ledger.Seed
+	(*Base)(nil),             // 39: acfl.ledger.Base
+	(*Entry)(nil),            // 40: acfl.ledger.Entry
+	(*EntryID)(nil),          // 41: acfl.ledger.EntryID
+	(*FormerEntry)(nil),      // 42: acfl.ledger.FormerEntry
+	(*Withdrawal)(nil),       // 43: acfl.ledger.Withdrawal
+	(*NamedVector)(nil),      // 44: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 45: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 46: acfl.ledger.Event
+	(*GroupSample)(nil),      // 47: acfl.ledger.GroupSample
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	9,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
-	13, // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
-	19, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
-	20, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
-	22, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
-	24, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
-	25, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
-	18, // 7: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
+	15, // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
+	21, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
+	22, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
+	24, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
+	26, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
+	27, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
+	20, // 7: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
 	2,  // 8: acfl.ledger.Command.part:type_name -> acfl.ledger.Part
 	7,  // 9: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
 	8,  // 10: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
 	2,  // 11: acfl.ledger.Command.migration_part:type_name -> acfl.ledger.Part
-	27, // 12: acfl.ledger.Command.request_seal:type_name -> acfl.ledger.SealRequest
-	28, // 13: acfl.ledger.Command.submit_advance:type_name -> acfl.ledger.Advance
-	29, // 14: acfl.ledger.Command.restart_epoch:type_name -> acfl.ledger.RestartEpoch
-	26, // 15: acfl.ledger.Command.add_retention:type_name -> acfl.ledger.Retention
-	26, // 16: acfl.ledger.Command.delete_retention:type_name -> acfl.ledger.Retention
-	4,  // 17: acfl.ledger.Migration.tasks:type_name -> acfl.ledger.MigratedTask
-	33, // 18: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
-	35, // 19: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
-	7,  // 20: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
-	6,  // 21: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
-	10, // 22: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	35, // 23: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	34, // 24: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	44, // 25: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	12, // 26: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	11, // 27: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
-	14, // 28: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	16, // 29: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	15, // 30: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	31, // 31: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	16, // 32: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	23, // 33: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
-	36, // 34: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	21, // 35: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	44, // 36: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	23, // 37: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	45, // 38: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 39: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	30, // 40: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	44, // 41: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	45, // 42: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	34, // 43: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
-	31, // 44: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	10, // 45: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	19, // 46: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	22, // 47: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	32, // 48: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	22, // 49: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	26, // 50: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
-	27, // 51: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
-	28, // 52: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
-	36, // 53: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	43, // 54: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	42, // 55: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	38, // 56: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
-	40, // 57: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
-	41, // 58: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
-	37, // 59: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
-	39, // 60: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
-	38, // 61: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
-	39, // 62: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
-	39, // 63: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
-	36, // 64: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	36, // 65: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	38, // 66: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	29, // 12: acfl.ledger.Command.request_seal:type_name -> acfl.ledger.SealRequest
+	30, // 13: acfl.ledger.Command.submit_advance:type_name -> acfl.ledger.Advance
+	31, // 14: acfl.ledger.Command.restart_epoch:type_name -> acfl.ledger.RestartEpoch
+	28, // 15: acfl.ledger.Command.add_retention:type_name -> acfl.ledger.Retention
+	28, // 16: acfl.ledger.Command.delete_retention:type_name -> acfl.ledger.Retention
+	10, // 17: acfl.ledger.Command.replace_task:type_name -> acfl.ledger.ReplaceTask
+	4,  // 18: acfl.ledger.Migration.tasks:type_name -> acfl.ledger.MigratedTask
+	35, // 19: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
+	37, // 20: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
+	7,  // 21: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
+	6,  // 22: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
+	11, // 23: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
+	37, // 24: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	36, // 25: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	46, // 26: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	37, // 27: acfl.ledger.ReplaceTask.catalog:type_name -> acfl.ledger.Catalog
+	46, // 28: acfl.ledger.ReplaceTask.event:type_name -> acfl.ledger.Event
+	32, // 29: acfl.ledger.ReplaceTask.clients:type_name -> acfl.ledger.ClientEntry
+	12, // 30: acfl.ledger.ReplaceTask.removed_ranges:type_name -> acfl.ledger.IndexRange
+	14, // 31: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	13, // 32: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	12, // 33: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
+	16, // 34: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	18, // 35: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	17, // 36: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	33, // 37: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	18, // 38: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	25, // 39: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
+	38, // 40: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	23, // 41: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	46, // 42: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	25, // 43: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	47, // 44: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 45: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	32, // 46: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	46, // 47: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	47, // 48: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	36, // 49: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
+	33, // 50: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	11, // 51: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	21, // 52: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	24, // 53: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	34, // 54: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	24, // 55: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	28, // 56: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
+	29, // 57: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
+	30, // 58: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
+	38, // 59: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	45, // 60: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	44, // 61: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	40, // 62: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
+	42, // 63: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
+	43, // 64: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
+	39, // 65: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
+	41, // 66: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
+	40, // 67: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
+	41, // 68: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
+	41, // 69: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
+	38, // 70: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	38, // 71: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	40, // 72: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
+	46, // 73: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -4824,17 +5123,18 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_AddRetention)(nil),
 		(*Command_DeleteRetention)(nil),
 		(*Command_RecordBackup)(nil),
+		(*Command_ReplaceTask)(nil),
 	}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17].OneofWrappers = []any{}
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

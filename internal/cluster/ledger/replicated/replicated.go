@@ -150,7 +150,7 @@ func (l *Ledger) ProposeInMembership(ctx context.Context, command *ledgerpb.Comm
 	if err != nil {
 		return ledger.Result{}, err
 	}
-	if len(encoded) > consensus.MaxCommandBytes && (command.GetPublish() != nil || command.GetCreateTask() != nil) {
+	if len(encoded) > consensus.MaxCommandBytes && (command.GetPublish() != nil || command.GetCreateTask() != nil || command.GetReplaceTask() != nil) {
 		return l.proposeParts(ctx, encoded, membershipIndex)
 	}
 	applied, err := l.Replica.ProposeInMembership(ctx, encoded, membershipIndex)

@@ -16,7 +16,8 @@ import (
 // deletionTimeout outlasts an election. After it, the leader finds that the record is abandoned.
 const deletionTimeout = 5 * time.Second
 
-// ErrSealMissed is returned by WaitForBackup if this node has not applied the seal as a log entry, or the record was deleted.
+// ErrSealMissed is returned by WaitForBackup if this node has not applied the seal as a log entry,
+// the record was deleted, or the task was replaced.
 var ErrSealMissed = errors.New("the node missed the seal of the backup's epoch")
 
 // Retention is a retention record that this process holds, for a backup or for the creation of a task.
@@ -38,10 +39,19 @@ type Retention struct {
 
 // AddRetention commits a record in the name of nodeID, which is this node. The caller closes the result.
 func (l *Ledger) AddRetention(ctx context.Context, nodeID uint64, isBackup bool) (*Retention, error) {
+	return l.addRetention(ctx, &ledgerpb.Retention{Node: nodeID, Backup: isBackup})
+}
+
+// AddReplacement is AddRetention for a ReplaceTask command.
+func (l *Ledger) AddReplacement(ctx context.Context, nodeID uint64) (*Retention, error) {
+	return l.addRetention(ctx, &ledgerpb.Retention{Node: nodeID, Replacement: true})
+}
+
+func (l *Ledger) addRetention(ctx context.Context, record *ledgerpb.Retention) (*Retention, error) {
 	// Namespace 0 belongs to a task without imported records.
 	r := &Retention{ID: 1 + rand.Uint32N(math.MaxUint32), PreviousView: l.GetView(), ledger: l}
 	l.machine.retentions.Store(r.ID, r)
-	record := &ledgerpb.Retention{Id: r.ID, Node: nodeID, Backup: isBackup}
+	record.Id = r.ID
 	_, err := l.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddRetention{AddRetention: record}})
 	if record = l.GetView().FindRetention(r.ID); err == nil && record == nil {
 		err = errors.Join(ledger.ErrRejected, errors.New("the retention record was deleted at once"))
@@ -95,7 +105,7 @@ func (r *Retention) WaitForBackup(ctx context.Context) (consensus.Snapshot, *led
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	record, atSeal := view.FindRetention(r.ID), r.atSeal
-	if record == nil || atSeal == nil || r.sealedEpoch != record.Epoch {
+	if record == nil || atSeal == nil || r.sealedEpoch != record.Epoch || view.Control.Task.ReplacedVersion > record.Version {
 		return nil, nil, ErrSealMissed
 	}
 	published := *view

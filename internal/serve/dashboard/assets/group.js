@@ -29,7 +29,7 @@ export function renderGroupPage(selection, groups) {
 }
 
 function describeState({ id, history, events }, group) {
-  const origin = events.find((event) => event.child === id);
+  const origin = events.flatMap((event) => event.parts ?? [event]).find((event) => event.child === id);
   const ending = events.some((event) => event.group === id && event.type === "merge") ? "Merged" : "Retired";
   const outcome = history.restored_as ? ", then restored as group " : "; its clients are now served by group ";
   return [

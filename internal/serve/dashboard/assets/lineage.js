@@ -45,7 +45,7 @@ function computeRowPositions(lifetimes, availableHeight) {
 
 export function renderLineage(events, groups) {
   const chart = getElement("lineage");
-  const changes = events.filter((event) => event.child || event.successor);
+  const changes = events.flatMap((event) => event.parts ?? [event]).filter((event) => event.child || event.successor);
   const lifetimes = computeLifetimes(changes, groups);
   const { rowY, height } = computeRowPositions(lifetimes, chart.parentElement.clientHeight);
   chart.setAttribute("height", height);
