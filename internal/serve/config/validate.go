@@ -14,7 +14,7 @@ import (
 const (
 	maxElectionTimeout = 10 * time.Second
 	// MinMemoryBytes is the smallest limits.memory_bytes.
-	MinMemoryBytes = 768 << 20
+	MinMemoryBytes = 1 << 30
 )
 
 // validator collects failures, so that one run names every invalid setting.

@@ -108,9 +108,9 @@ func (o *Options) getMemoryShareBytes() int64 { return ComputeMemoryShareBytes(o
 
 // ComputeMemoryShareBytes returns the size of each of those four for a limits.memory_bytes. It never falls as that grows.
 func ComputeMemoryShareBytes(memoryBytes int64) int64 {
-	// The executable and the ledger take this much whatever the models are.
-	const fixedBytes = 512 << 20
-	return max(memoryBytes-fixedBytes, memoryBytes/3) / 6
+	// The executable, the ledger and the reviewer's samples take this much whatever the models are.
+	const fixedBytes = 768 << 20
+	return max(memoryBytes-fixedBytes, memoryBytes/4) / 6
 }
 
 func (o *Options) getPath(subdirectory string) string {
