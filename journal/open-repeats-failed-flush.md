@@ -8,7 +8,9 @@
 
 **Fix.** A snapshot is no longer ingested through the log. The installation waits for a flush of the memtable instead, and a damaged table is its error.
 
-**Limit.** A log that release 0.3.0 left with such a record can still cause it. Emptying the directory ends that. `TestOpenReturnsAfterFlippedBitDuringLegacyInstall` is its expected failure: it installs a snapshot with the Pebble option of 0.3.0, and restores the bit after a flush has read the table 300 times, so that `pebble.Open` returns.
+**A log of release 0.3.0** can still hold such a record. `pebble.Open` cannot be canceled, so the store blocks the flush in its event listener at the first checksum error, unlocks the directory and reports the damage.
+That leaks one database's memory until the process ends. A read-only pass over all tables would avoid the leak, but cost every start a read of the whole ledger.
+`TestOpenReturnsAfterFlippedBitDuringLegacyInstall` installs a snapshot with the Pebble option of 0.3.0, and fails once a flush has read the table 300 times.
 A first version counted every read, and depended on the scheduling: other background work repeats failed reads too, without blocking `Open`.
 
 **Tests.** `TestOpenReturnsAfterFlippedBitDuringInstall` failed without the fix. `TestInstallReturnsAfterAnyDiskError` covers the new wait.

@@ -18,7 +18,6 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func installEmptyState(s *Store, staging *Staging, contents *Contents) error {
@@ -151,6 +150,8 @@ func countReadsOfDamagedTable(t *testing.T, disk *vfs.MemFS, path string, offset
 		s.Close()
 	}
 	require.True(t, err == nil || errors.Is(err, ErrDamaged), "Open returned the error %v, expected nil or ErrDamaged", err)
+	// The replica then replaces the store, in the same process.
+	require.NoError(t, require.Value(disk.Lock(disk.PathJoin(testDirectory, "LOCK"))).Close())
 	return readCount.Load()
 }
 
@@ -162,5 +163,5 @@ func TestOpenReturnsAfterFlippedBitDuringLegacyInstall(t *testing.T) {
 			readCount = countReadsOfDamagedTable(t, disk, path, offset, maxReadCount)
 		}
 	})
-	require.True(xfail.Mark(t), readCount < maxReadCount, "a flush read a damaged table %d times, until its bit was restored", readCount)
+	require.True(t, readCount < maxReadCount, "a flush read a damaged table %d times, until its bit was restored", readCount)
 }

@@ -127,7 +127,7 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Store, *Contents, 
 	s.options.ErrorIfNotExists = err == nil
 	hasBadChecksum, err := verifyLogFiles(s.fs, directory)
 	if err == nil {
-		s.db, err = pebble.Open(directory, s.options)
+		s.db, err = openDatabase(directory, s.options)
 	}
 	if err != nil {
 		return nil, nil, s.checkResult(err)
@@ -169,7 +169,7 @@ func (s *Store) buildOptions(logger *slog.Logger) *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.checkResult(info.Details) },
 		},
 	}
-	// The flush of a logged ingestion reads tables. If one is damaged, pebble.Open repeats that flush forever.
+	// The flush of a logged ingestion reads tables. If one is damaged, see openDatabase.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].IndexBlockSize = maxIndexBlockBytes
