@@ -72,13 +72,11 @@ func (s *Store) PrepareVersion(ctx context.Context, view *ledger.View) error {
 	return cmp.Or(packErr, err)
 }
 
+// scrubPeriodically waits first, since opening the store has verified every record.
 func (s *Store) scrubPeriodically(ctx context.Context) {
-	for {
+	for syncutil.Sleep(ctx, scrubInterval) {
 		if err := s.blobs.Scrub(ctx); err != nil && ctx.Err() == nil {
 			s.logger.Error("blob scrub failed", "error", err)
-		}
-		if !syncutil.Sleep(ctx, scrubInterval) {
-			return
 		}
 	}
 }
