@@ -211,12 +211,13 @@ func (l *leadership) stepDown(successor uint64) {
 	}
 }
 
-// transferToFastest starts a transfer to the voter with recent contact that reports the lowest latency.
+// transferToFastest starts a transfer to the voter with recent contact that reports the lowest latency and stall.
 func (l *leadership) transferToFastest() {
 	var successor uint64
 	var minLatency time.Duration
 	l.visitLivePeers(func(raftID uint64, progress tracker.Progress) {
-		latency := l.options.Transport.GetLatencyReport(extractNodeID(raftID)).Latency
+		report := l.options.Transport.GetLatencyReport(extractNodeID(raftID))
+		latency := report.Latency + report.Stall
 		isCurrent := !progress.IsLearner && progress.State == tracker.StateReplicate && l.hasRecentContact(raftID)
 		if isCurrent && (successor == raft.None || latency < minLatency) {
 			successor, minLatency = raftID, latency

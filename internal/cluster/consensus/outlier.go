@@ -7,9 +7,9 @@ import (
 	"github.com/acfl/acfl/internal/cluster/transport"
 )
 
-// A node's latency is its round trip to a majority, plus the duration of an append to its log. So it rises with slow or
-// lossy links, a starved processor and a slow disk. Every node measures it in windows of one election timeout, and
-// compares it with the median of the voters. Only a minority can exceed that, so a uniformly slow cluster changes
+// A node's latency is its round trip to a majority, plus an append to its log and its waits for a processor. Its stall
+// is a delay that is rarer, as on a lossy link. Every node measures both in windows of one election timeout, and
+// compares them with the median of the voters. Only a minority can exceed that, so a uniformly slow cluster changes
 // nothing. See journal/slow-nodes.md.
 const (
 	// An outlier exceeds outlierFactor times the median, and a margin more.
@@ -18,6 +18,10 @@ const (
 	leaderMarginTicks = 1
 	// A request takes about five round trips and appends, so only such a margin puts the node's own clients at risk.
 	degradedMarginTicks = 3
+	// A stall of that length, with the usual latency, takes most of the 250 ms that a check-in may have.
+	stallMarginTicks = 10
+	// A check-in wakes the leader for its read and its proposal, and for the followers' answers to each.
+	wakeUpsPerCheckIn = 4
 	// A score rises in each window as an outlier and falls in any other. A single stall does not reach outlierScore.
 	outlierScore, maxOutlierScore = 5, 10
 )
@@ -28,6 +32,7 @@ type outlierDetector struct {
 	log        *logWriter
 	leadership *leadership
 
+	stalls                     stallHistory
 	leaderScore, degradedScore int
 	// isDegraded makes the node refuse requests, until degradedScore is 0 again.
 	isDegraded bool
@@ -36,41 +41,62 @@ type outlierDetector struct {
 // finishWindow runs once in each election timeout.
 func (d *outlierDetector) finishWindow() {
 	peers := d.options.Transport
+	meanWakeUp, maxWakeUp := peers.TakeWakeUpDelays()
 	var roundTrips, delays []time.Duration
+	maxDelays := map[uint64]time.Duration{}
 	for _, roundTrip := range peers.TakeRoundTrips() {
 		roundTrips, delays = append(roundTrips, roundTrip.Mean), append(delays, roundTrip.Mean-roundTrip.Minimum)
+		maxDelays[roundTrip.PeerID] = max(roundTrip.Maximum-roundTrip.Minimum, maxWakeUp)
 	}
+	d.stalls.addWindow(maxDelays)
 	appendDuration := d.log.takeMeanDuration()
-	latency := transport.FindMajorityDuration(roundTrips) + appendDuration
-	latencies := []time.Duration{latency}
-	for _, nodeID := range d.membership.ListVoterNodes() {
-		if nodeID != d.options.NodeID && peers.IsReachable(nodeID) {
-			latencies = append(latencies, peers.GetLatencyReport(nodeID).Latency)
-		}
+	localDelay := appendDuration + wakeUpsPerCheckIn*meanWakeUp
+	report := transport.LatencyReport{
+		Latency: transport.FindMajorityDuration(roundTrips) + localDelay, Stall: d.stalls.computeStall(reportedStallCount),
 	}
-	slices.Sort(latencies)
-	median := latencies[len(latencies)/2]
+	median := d.computeMedianReport(report)
+	isOutlier := func(measured, median, marginTicks time.Duration) bool {
+		return measured > outlierFactor*median+marginTicks*d.electionTimeout/electionTicks
+	}
+	isStalling := isOutlier(d.stalls.computeStall(ownStallCount), median.Stall, stallMarginTicks)
 	updateScore := func(score int, measured time.Duration, marginTicks time.Duration) int {
-		if measured > outlierFactor*median+marginTicks*d.electionTimeout/electionTicks {
+		if isOutlier(measured, median.Latency, marginTicks) {
 			return min(score+1, maxOutlierScore)
 		}
 		return max(score-1, 0)
 	}
 
 	// A node that has always been distant has clients of its own, so only the delay beyond its distance counts here.
-	d.degradedScore = updateScore(d.degradedScore, transport.FindMajorityDuration(delays)+appendDuration, degradedMarginTicks)
-	d.isDegraded = d.degradedScore >= outlierScore || d.isDegraded && d.degradedScore > 0
+	d.degradedScore = updateScore(d.degradedScore, transport.FindMajorityDuration(delays)+localDelay, degradedMarginTicks)
+	d.isDegraded = isStalling || d.degradedScore >= outlierScore || d.isDegraded && d.degradedScore > 0
 	if d.isDegraded {
 		d.alarms.setAlarm(degradedAlarm, "this node refuses requests, because its links, processor or disk are far slower than its peers'")
 	} else {
 		d.alarms.setAlarm(degradedAlarm, "")
 	}
-	peers.SetLatencyReport(transport.LatencyReport{Latency: latency, IsDegraded: d.isDegraded})
+	report.IsDegraded = d.isDegraded
+	peers.SetLatencyReport(report)
 
-	if d.leaderScore = updateScore(d.leaderScore, latency, leaderMarginTicks); d.isLeader() && d.leaderScore >= outlierScore {
+	d.leaderScore = updateScore(d.leaderScore, report.Latency, leaderMarginTicks)
+	if d.isLeader() && (d.leaderScore >= outlierScore || isStalling) {
 		d.leaderScore = 0
 		d.options.Logger.Warn("transferring leadership because this node is far slower than its peers",
-			"latency", latency, "append_duration", appendDuration, "median_latency", median)
+			"latency", report.Latency, "append_duration", appendDuration, "wake_up_delay", meanWakeUp, "stall", report.Stall,
+			"median_latency", median.Latency, "median_stall", median.Stall)
 		d.leadership.transferToFastest()
 	}
+}
+
+// computeMedianReport returns the medians of own and of the reachable voters' reports.
+func (d *outlierDetector) computeMedianReport(own transport.LatencyReport) transport.LatencyReport {
+	latencies, stalls := []time.Duration{own.Latency}, []time.Duration{own.Stall}
+	for _, nodeID := range d.membership.ListVoterNodes() {
+		if nodeID != d.options.NodeID && d.options.Transport.IsReachable(nodeID) {
+			report := d.options.Transport.GetLatencyReport(nodeID)
+			latencies, stalls = append(latencies, report.Latency), append(stalls, report.Stall)
+		}
+	}
+	slices.Sort(latencies)
+	slices.Sort(stalls)
+	return transport.LatencyReport{Latency: latencies[len(latencies)/2], Stall: stalls[len(stalls)/2]}
 }

@@ -12,7 +12,8 @@ import (
 
 // LatencyReport is what a node's pings say about its own speed.
 type LatencyReport struct {
-	Latency time.Duration
+	// Latency is typical, and Stall is a rarer delay that still recurs.
+	Latency, Stall time.Duration
 	// IsDegraded asks the peers to give this node no work that another can do.
 	IsDegraded bool
 }
@@ -26,22 +27,29 @@ type pingBody struct {
 
 // RoundTrip describes the pings of one peer. They pass through the schedulers of both processes.
 type RoundTrip struct {
-	// Mean is over the pongs since the previous TakeRoundTrips.
-	Mean time.Duration
+	PeerID uint64
+	// Mean and Maximum are over the pongs since the previous TakeRoundTrips.
+	Mean, Maximum time.Duration
 	// Minimum is over all pongs, so it estimates the distance.
 	Minimum time.Duration
 }
 
-// recentPongCount pongs take 6 to 13 s, in which even a saturated node answers one promptly.
-const recentPongCount = 32
+const (
+	// recentPongCount pongs take 3 to 13 s, in which even a saturated node answers one promptly.
+	recentPongCount = 32
+	// probingTicks is how long the pings stay frequent after one was over a tick late.
+	probingTicks = 50
+	// timerAccuracy covers the timer slack of an idle node.
+	timerAccuracy = 2 * time.Millisecond
+)
 
 // latencyMeter holds the measurements and the report of one peer.
 type latencyMeter struct {
-	mutex        sync.Mutex
-	sum, minimum time.Duration
-	pongCount    int
-	hasMinimum   bool
-	report       LatencyReport
+	mutex                 sync.Mutex
+	sum, maximum, minimum time.Duration
+	pongCount             int
+	hasMinimum            bool
+	report                LatencyReport
 	// recent is a ring buffer of the latest round trips, and nextIndex is its oldest element.
 	recent    []time.Duration
 	nextIndex int
@@ -80,7 +88,7 @@ func (p *peer) recordPong(callID uint64) {
 	m, roundTrip := &p.latency, time.Since(p.transport.startTime)-time.Duration(callID)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.sum, m.pongCount = m.sum+roundTrip, m.pongCount+1
+	m.sum, m.maximum, m.pongCount = m.sum+roundTrip, max(m.maximum, roundTrip), m.pongCount+1
 	if len(m.recent) < recentPongCount {
 		m.recent = append(m.recent, 0)
 	}
@@ -88,6 +96,39 @@ func (p *peer) recordPong(callID uint64) {
 	if !m.hasMinimum || roundTrip < m.minimum {
 		m.minimum, m.hasMinimum = roundTrip, true
 	}
+	if t := p.transport; roundTrip-slices.Min(m.recent) > t.tickInterval {
+		t.probingEnd.Store(int64(time.Since(t.startTime) + probingTicks*t.tickInterval))
+	}
+}
+
+// isProbing reports whether a recent stall calls for a ping to every peer in each tick, to learn how frequent they are.
+func (t *Transport) isProbing() bool {
+	return time.Since(t.startTime) < time.Duration(t.probingEnd.Load())
+}
+
+// wakeUpMeter measures how long this process waits for a processor after a timer.
+type wakeUpMeter struct {
+	mutex        sync.Mutex
+	sum, maximum time.Duration
+	count        int
+}
+
+func (m *wakeUpMeter) recordWakeUp(dueTime time.Time) {
+	delay := max(time.Since(dueTime)-timerAccuracy, 0)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.sum, m.maximum, m.count = m.sum+delay, max(m.maximum, delay), m.count+1
+}
+
+// TakeWakeUpDelays returns the mean and the longest wait for a processor since the previous call.
+// A round trip omits it, since the process is already running when it sends a ping.
+func (t *Transport) TakeWakeUpDelays() (mean, maximum time.Duration) {
+	m := &t.wakeUps
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	mean, maximum = m.sum/time.Duration(max(m.count, 1)), m.maximum
+	m.sum, m.maximum, m.count = 0, 0, 0
+	return mean, maximum
 }
 
 // getDistance returns the shortest recent round trip, or 0.
@@ -107,9 +148,9 @@ func (t *Transport) TakeRoundTrips() []RoundTrip {
 		m := &p.latency
 		m.mutex.Lock()
 		if m.pongCount > 0 {
-			roundTrips = append(roundTrips, RoundTrip{m.sum / time.Duration(m.pongCount), m.minimum})
+			roundTrips = append(roundTrips, RoundTrip{p.id, m.sum / time.Duration(m.pongCount), m.maximum, m.minimum})
 		}
-		m.sum, m.pongCount = 0, 0
+		m.sum, m.maximum, m.pongCount = 0, 0, 0
 		m.mutex.Unlock()
 	}
 	return roundTrips

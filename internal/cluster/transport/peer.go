@@ -95,7 +95,8 @@ func (p *peer) monitorLiveness() {
 			return
 		case <-redial:
 			redial = nil // At most one early dial for each tick.
-		case <-ticker.C:
+		case dueTime := <-ticker.C:
+			p.transport.wakeUps.recordWakeUp(dueTime)
 			// A timer wakes this goroutine ahead of the run queue, in which readers with
 			// replies may be waiting. Yielding makes it wait, and miss ticks, as they do.
 			runtime.Gosched()
@@ -119,7 +120,7 @@ func (p *peer) checkLiveness(keepalive bool, tickNumber int64) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	isControlPingDue := tickNumber%busyPingTicks == 0 || tickNumber%idlePingTicks == 0 && silentTicks > 1
+	isControlPingDue := tickNumber%busyPingTicks == 0 || tickNumber%idlePingTicks == 0 && silentTicks > 1 || p.transport.isProbing()
 	for index, lane := range p.lanes {
 		if lane != nil && lane.isEstablished.Load() {
 			isControl := index == controlLane

@@ -108,6 +108,8 @@ type endpoint struct {
 	requests      requestMeter
 	flushInterval atomic.Int64 // a time.Duration
 	startTime     time.Time
+	probingEnd    atomic.Int64 // a time.Duration since startTime
+	wakeUps       wakeUpMeter
 	report        atomic.Pointer[LatencyReport]
 
 	controlHandlerBytes, bulkHandlerBytes *semaphore.Weighted
