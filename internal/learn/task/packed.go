@@ -1,11 +1,10 @@
 package task
 
 import (
-	"bytes"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
-	"weak"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -34,10 +33,12 @@ func (t *Task) EncodePackedModel(parameters []float32, baseName string, baseBody
 		return nil, err
 	}
 	var builder tensor.Builder
-	var base *decodedBase
+	var baseBlocks [][]tensor.Block
 	if baseBody != nil {
 		builder.Metadata = map[string]string{api.MetadataBase: baseName}
-		if base, err = t.decodeBase(baseBody); err != nil {
+		base := t.bases.findOrAdd(baseBody, t.decodeBlocks)
+		defer runtime.KeepAlive(base)
+		if baseBlocks, err = base.getBlocks(); err != nil {
 			return nil, err
 		}
 	}
@@ -48,44 +49,31 @@ func (t *Task) EncodePackedModel(parameters []float32, baseName string, baseBody
 			continue
 		}
 		blocks := tensor.RoundOffset(values, t.InitialParameters[trainable.begin:trainable.end], stepFactors)
-		if base != nil {
-			builder.AddBytes(api.AddsBasePrefix+trainable.name, tensor.SubtractBlocks(blocks, base.blocks[index]))
+		if baseBlocks != nil {
+			builder.AddBytes(api.AddsBasePrefix+trainable.name, tensor.SubtractBlocks(blocks, baseBlocks[index]))
 		}
 		builder.AddPacked(trainable.name, blocks)
 	}
 	return compressModel(builder.EncodeParts()), nil
 }
 
-// decodedBase holds the blocks of each packed tensor in body, parallel to Task.trainable. It is immutable.
-type decodedBase struct {
-	body   []byte
-	blocks [][]tensor.Block
-}
-
-// decodeBase reuses its last result until the garbage collector frees it. Clients request the points of a trial
-// at the same time and with the same base, whose decoding is half of the time of a difference.
-func (t *Task) decodeBase(body []byte) (*decodedBase, error) {
-	if last := t.lastBase.Load(); last != nil {
-		if base := last.Value(); base != nil && bytes.Equal(base.body, body) {
-			return base, nil
-		}
-	}
+// decodeBlocks returns the blocks of each packed tensor of a whole model's body, parallel to Task.trainable.
+func (t *Task) decodeBlocks(body []byte) ([][]tensor.Block, error) {
 	file, err := ParsePackedModel(body)
 	if err != nil {
 		return nil, err
 	}
-	base := &decodedBase{body, make([][]tensor.Block, len(t.trainable))}
+	blocks := make([][]tensor.Block, len(t.trainable))
 	for index, trainable := range t.trainable {
 		if t.getStepFactors()[index] != nil {
 			packed, err := file.GetPacked(trainable.name, trainable.end-trainable.begin)
 			if err != nil {
 				return nil, err
 			}
-			base.blocks[index] = packed.DecodeBlocks()
+			blocks[index] = packed.DecodeBlocks()
 		}
 	}
-	t.lastBase.Store(new(weak.Make(base)))
-	return base, nil
+	return blocks, nil
 }
 
 // EncodeUnchangedModel returns a body that decodes like the result of EncodePackedModel if parameters are those of the model baseName.

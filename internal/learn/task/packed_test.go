@@ -207,7 +207,7 @@ func BenchmarkPacked(b *testing.B) {
 		"AddTo":        func() { update.AddTo(sum, 1) },
 		"EncodeModel":  func() { require.Value(task.EncodePackedModel(parameters, "", nil)) },
 		"EncodeDifference": func() {
-			task.lastBase.Store(nil)
+			task.bases.bases = nil
 			require.Value(task.EncodePackedModel(parameters, "base", base))
 		},
 		"EncodeDifferenceFromLastBase": func() { require.Value(task.EncodePackedModel(parameters, "base", base)) },

@@ -14,8 +14,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
-	"weak"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -80,7 +78,7 @@ type Task struct {
 	// signatureScales is parallel to InitialParameters.
 	signatureScales []float32
 	digest          [sha256.Size]byte
-	lastBase        atomic.Pointer[weak.Pointer[decodedBase]]
+	bases           baseCache
 	getSketch       func() (buckets []uint32, weights []float32)
 	getSampleTerms  func() [][]tensor.SketchTerm
 	getStepFactors  func() [][]float64
