@@ -1,6 +1,7 @@
 package task
 
 import (
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,9 @@ func TestConcurrentDifferencesDecodeEachBaseOnce(t *testing.T) {
 	var decodeCount atomic.Int64
 	decode := func(body []byte) ([][]tensor.Block, error) {
 		decodeCount.Add(1)
+		if body[0] == 0 {
+			return nil, io.ErrUnexpectedEOF
+		}
 		return make([][]tensor.Block, body[0]), nil
 	}
 	var callers sync.WaitGroup
@@ -20,8 +24,8 @@ func TestConcurrentDifferencesDecodeEachBaseOnce(t *testing.T) {
 	for index := range bases {
 		callers.Go(func() {
 			bases[index] = cache.findOrAdd([]byte{byte(index % 3)}, decode)
-			if blocks, _ := bases[index].getBlocks(); len(blocks) != index%3 {
-				t.Errorf("caller %d got the blocks of base %d", index, len(blocks))
+			if blocks, err := bases[index].getBlocks(); len(blocks) != index%3 || (err != nil) != (index%3 == 0) {
+				t.Errorf("caller %d got the blocks of base %d, and the error %v", index, len(blocks), err)
 			}
 		})
 	}
