@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/pem"
 	"io"
 	"math"
 	"net/http"
@@ -103,10 +104,18 @@ func TestS3BackupSurvivesInterruptedUploads(t *testing.T) {
 	server := startS3Server(t, accessKey, secretKey)
 	proxy := httputil.NewSingleHostReverseProxy(server)
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	var cutsNextDownload atomic.Bool
+	proxy.ModifyResponse = func(reply *http.Response) error {
+		if reply.Request.Method == http.MethodGet && strings.Contains(reply.Request.URL.Path, "/objects/") && cutsNextDownload.Swap(false) {
+			defer reply.Body.Close()
+			reply.Body = io.NopCloser(bytes.NewReader(require.Value(io.ReadAll(io.LimitReader(reply.Body, reply.ContentLength/2)))))
+		}
+		return nil
+	}
 	// The upload that brings uploadsUntilFault to 0 ends after half of its body. The process that victims yields is killed too.
 	var uploadsUntilFault atomic.Int64
 	victims := make(chan *os.Process, 1)
-	front := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	front := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut && uploadsUntilFault.Add(-1) == 0 {
 			half := require.Value(io.ReadAll(io.LimitReader(request.Body, request.ContentLength/2)))
 			request.Body = io.NopCloser(bytes.NewReader(half))
@@ -117,11 +126,12 @@ func TestS3BackupSurvivesInterruptedUploads(t *testing.T) {
 		proxy.ServeHTTP(writer, request)
 	}))
 	defer front.Close()
+	authorityFile := writeTestFile(t, filepath.Join(t.TempDir(), "ca.pem"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: front.Certificate().Raw}))
 	source, target := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil)
 	source.createTask()
 	newCommand := func(secretKey string, arguments ...string) *exec.Cmd {
 		command := exec.CommandContext(t.Context(), require.Value(os.Executable()), arguments...)
-		command.Env = []string{runMainVariable + "=1", objectstore.EndpointVariable + "=" + front.URL,
+		command.Env = []string{runMainVariable + "=1", objectstore.EndpointVariable + "=" + front.URL, "AWS_CA_BUNDLE=" + authorityFile,
 			objectstore.AccessKeyVariable + "=" + accessKey + "\n", objectstore.SecretKeyVariable + "=" + secretKey}
 		return command
 	}
@@ -134,6 +144,7 @@ func TestS3BackupSurvivesInterruptedUploads(t *testing.T) {
 	requireOutput(objectstore.SecretKeyVariable, newCommand("", backUp...))
 	requireOutput("SignatureDoesNotMatch", newCommand("wrong", backUp...))
 	uploadsUntilFault.Store(2)
+	cutsNextDownload.Store(true)
 	victims <- nil
 	requireOutput("Verified backup", newCommand(secretKey, backUp...))
 

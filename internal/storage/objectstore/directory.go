@@ -3,6 +3,7 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
@@ -51,12 +52,19 @@ func (s directoryStore) List(ctx context.Context, prefix string) (keys []string,
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
+		// Only root can read this directory of a mounted volume.
+		if key == "lost+found" {
+			return fs.SkipDir
+		}
 		if err == nil && !entry.IsDir() {
 			keys = append(keys, key)
 		}
 		return errors.Join(err, ctx.Err())
 	})
-	return keys, err
+	if err != nil {
+		return nil, fmt.Errorf("list %s: %w", s.root, err)
+	}
+	return keys, nil
 }
 
 func (s directoryStore) Delete(ctx context.Context, key string) error {

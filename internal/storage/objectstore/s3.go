@@ -131,6 +131,9 @@ func (s s3Store) wrapError(key string, err error) error {
 	}
 	if _, isMissing := errors.AsType[*types.NoSuchKey](err); isMissing {
 		err = fs.ErrNotExist
+	} else if !errors.Is(err, context.Canceled) {
+		// A caller that also talks to a cluster would take a wrapped network error for that cluster's.
+		err = errors.New(err.Error())
 	}
 	return fmt.Errorf("s3://%s/%s%s: %w", s.bucket, s.prefix, key, err)
 }
