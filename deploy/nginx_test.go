@@ -47,6 +47,14 @@ func startProxyForAddresses(t *testing.T, nodes *localcluster.Cluster, firstAddr
 		"/etc/acfl-proxy/ca.pem", nodes.CredentialFiles.CAFile,
 		"/etc/acfl-proxy/certificate.pem", filepath.Join(nodeDirectory, "node.pem"), "/etc/acfl-proxy/key.pem", filepath.Join(nodeDirectory, "node-key.pem"),
 	).Replace(readFile(t, "nginx/acfl.conf"))
+	startNginx(t, directory, site)
+	transport := client.NewTransport(nodes.Credentials.RootCAs)
+	transport.DialContext = func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) }
+	return proxy{t, transport}
+}
+
+// startNginx runs nginx in directory, with site as the content of its http block.
+func startNginx(t *testing.T, directory, site string) {
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		site += fmt.Sprintf("%s_temp_path %[1]s;\n", module)
 	}
@@ -61,9 +69,6 @@ func startProxyForAddresses(t *testing.T, nodes *localcluster.Cluster, firstAddr
 		_, err := os.Stat(filepath.Join(directory, "pid"))
 		return err == nil
 	})
-	transport := client.NewTransport(nodes.Credentials.RootCAs)
-	transport.DialContext = func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) }
-	return proxy{t, transport}
 }
 
 // expectReply sends methodAndPath with headers, which are pairs of a name and a value. The cache status of an uncached route is "".

@@ -171,12 +171,15 @@ func (h *randomHistory) changeCluster() {
 	}
 }
 
-// runPass interrupts some passes by a panic, which leaves the files as a crash does.
+// runPass interrupts some passes by a panic, which leaves the files as a crash in a write does.
 func (h *randomHistory) runPass() {
 	type crash struct{}
 	h.source.beforeCall = func() error {
 		switch rapid.IntRange(0, 24).Draw(h.T, "fault") {
 		case 10:
+			for _, subdirectory := range []string{"", api.ModelDirectoryName} {
+				require.NoError(h.T, os.WriteFile(filepath.Join(h.directory, subdirectory, temporaryFileName), make([]byte, 4096), 0o600))
+			}
 			panic(crash{})
 		case 11:
 			return errors.New("unavailable")
