@@ -49,7 +49,8 @@ func TestNginxServesPublishedModelsWhileTheClusterIsDown(t *testing.T) {
 		return 100 - 10*float64(model.Parameters["w"][0]), nil
 	}))
 	require.True(t, selection.Source == client.SourceServed, "the device has the %s model %v", selection.Source, selection.Parameters)
-	reply := require.Value(httpClient.Get(selectOptions.BaseURL + "/" + api.ManifestFileName))
+	reply, err := httpClient.Get(selectOptions.BaseURL + "/" + api.ManifestFileName)
+	require.NoError(t, err)
 	defer reply.Body.Close()
 	require.True(t, reply.Header.Get("Cache-Control") == "public, max-age=60", "the manifest has the headers %v", reply.Header)
 }

@@ -58,3 +58,5 @@ Java's figures include its JIT compiler.
 I expected Java's nine decodings of the served model to dominate, and they did not: its profile is flat, over finiteness checks, checksums and file writes.
 On the small model Java's library time rose from 120 to 175 ms. The ask adds a TLS connection and the schedule a synced file; I did not separate them.
 In Go the largest remaining item is the copy that each callback owns.
+
+A later profile of 80 Go rounds at 131,072 parameters and 100 tokens (ratios 1.18 to 1.34) found no single remedy. The held-out passes are 9% of the round, the four synced state writes 2.3%, the copies 1.7% and the check-in 1.1%.
