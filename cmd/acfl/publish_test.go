@@ -81,8 +81,7 @@ func TestPublishedDirectoryContinuesAfterRestoreButNotAfterRecreation(t *testing
 	modelFile := writeTestFile(t, filepath.Join(t.TempDir(), "model"), encodeTensors(newWeight(1), newBias(2)))
 	c.requireOutput("Task", "task", "create", modelFile, "--frozen", "bias", "--task", "emoji")
 	c.requireOutput("Manifest", "model", "publish", directory, "--task", "emoji")
-	var manifest api.Manifest
-	require.NoError(t, json.Unmarshal(readTestFile(t, directory, api.ManifestFileName), &manifest))
+	manifest := readManifest(t, directory)
 	frozen := require.Value(os.Stat(filepath.Join(directory, api.ModelDirectoryName, manifest.Frozen.GetName())))
 	require.True(t, frozen.Mode().Perm() == 0o644, "a published file has the mode %v", frozen.Mode())
 
@@ -93,4 +92,53 @@ func TestPublishedDirectoryContinuesAfterRestoreButNotAfterRecreation(t *testing
 	c.requireOutput("deleted", "task", "delete", "emoji", "--yes")
 	c.requireOutput("Task", "task", "create", modelFile, "--frozen", "bias", "--task", "emoji")
 	c.requireFailure("publish to another directory", "model", "publish", directory, "--task", "emoji", "--watch")
+}
+
+func readManifest(t *testing.T, directory string) (manifest api.Manifest) {
+	require.NoError(t, json.Unmarshal(readTestFile(t, directory, api.ManifestFileName), &manifest))
+	return manifest
+}
+
+func TestPrivateTaskIsPublishedWithoutFurtherClients(t *testing.T) {
+	t.Parallel()
+	c, directory := startTestCluster(t, 1, nil), t.TempDir()
+	modelFile := writeTestFile(t, filepath.Join(t.TempDir(), "model"), encodeTensors(newWeight(0), newBias(0)))
+	c.taskID = queryCluster[api.Task](c, "task", "create", modelFile, "--signature-size", testSignatureSize, "--privacy-clip-norm", 1, "--privacy-epsilon", 1000).TaskID
+	for index := range 20 {
+		c.contributeUpdate(0, fmt.Sprint("device-", index))
+	}
+	for range 2 {
+		c.requireCode(c.sendRequest(0, c.Credentials.AdminToken, "POST /v1/flush", []byte(`{"advance_s":21600}`)), "")
+	}
+	c.requireOutput("Manifest", "model", "publish", directory)
+	require.True(t, len(readManifest(t, directory).Groups) > 0, "no group of the private task is published")
+}
+
+func TestMergedGroupStaysPublishedUntilItsSuccessorIs(t *testing.T) {
+	t.Parallel()
+	c, directory := startTestCluster(t, 1, nil), t.TempDir()
+	c.createTask()
+	c.requireOutput("An operator set", "settings", "set", "grouping.min_publication_clients=4")
+	publishUpdates := func(prefix string) (manifest api.Manifest, group uint64) {
+		for index := range 4 {
+			_, receipt := c.contributeUpdate(0, fmt.Sprint(prefix, index))
+			group = receipt.Group
+		}
+		c.requireOutput("Published version", "epoch", "flush")
+		c.requireOutput("Manifest", "model", "publish", directory)
+		return readManifest(t, directory), group
+	}
+	_, merged := publishUpdates("first-")
+	successor := merged%testInitialSeeds + 1
+	// Any other random seed could win the next clients.
+	for id := uint64(1); id <= testInitialSeeds; id++ {
+		if id != successor {
+			c.requireOutput("merge", "group", "merge", id, "--into", successor)
+		}
+	}
+	c.requireOutput("Manifest", "model", "publish", directory)
+	manifest := readManifest(t, directory)
+	require.True(t, manifest.FindGroup(merged) != nil && manifest.Successors[merged] == successor, "after the merge the manifest is %+v", manifest)
+	manifest, _ = publishUpdates("second-")
+	require.True(t, manifest.FindGroup(merged) == nil && manifest.FindGroup(successor) != nil, "the last manifest is %+v", manifest)
 }
