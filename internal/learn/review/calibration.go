@@ -36,14 +36,21 @@ func (r *round) listResults(neighbor *grouping.Seed) []*grouping.SplitResult {
 	return results
 }
 
-// isResultDue reports whether group has a measurement that can be a result, and none yet against that neighbor.
+// findMeasuredNeighbor returns the neighbor against which group has a measurement that can be a result, or nil.
 // Losses without any spread show that the two models are still the same.
-func (r *round) isResultDue(group *grouping.Seed) bool {
+func (r *round) findMeasuredNeighbor(group *grouping.Seed) *grouping.Seed {
 	measurement, requiredMass := r.getMeasurement(group), min(resultMass, len(r.getSample(group.ID).members))
-	neighbor := r.pool.GetSeed(measurement.GetNeighbor())
-	return neighbor != nil && measurement.StandardError > 0 && group.GetReleasedMass() >= float64(requiredMass) &&
-		measurement.StartedAt-group.GetState().CreatedAt >= resultHalfLives*r.config.SupportHalfLifeSeconds &&
-		!slices.ContainsFunc(r.listResults(neighbor), func(result *grouping.SplitResult) bool { return result.Group == group.ID })
+	if measurement.GetStandardError() > 0 && group.GetReleasedMass() >= float64(requiredMass) &&
+		measurement.StartedAt-group.GetState().CreatedAt >= resultHalfLives*r.config.SupportHalfLifeSeconds {
+		return r.pool.GetSeed(measurement.Neighbor)
+	}
+	return nil
+}
+
+// isResultDue reports whether group has no result yet against its measured neighbor.
+func (r *round) isResultDue(group *grouping.Seed) bool {
+	neighbor := r.findMeasuredNeighbor(group)
+	return neighbor != nil && !slices.ContainsFunc(r.listResults(neighbor), func(result *grouping.SplitResult) bool { return result.Group == group.ID })
 }
 
 // makeResult returns nil unless a result of group is due, and one of comparisons has predicted it.

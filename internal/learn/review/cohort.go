@@ -56,6 +56,8 @@ type cohort struct {
 	// designEffect is the number of clients that are as much evidence as one independent client. It is 1 unless the
 	// typical client has a close neighbor, as when several clients share each topic.
 	designEffect float64
+	// smallPartitions are those that searchCandidates has fitted in a complete sample, with or without a gain.
+	smallPartitions []candidate
 	// work counts the multiply-adds that the cohort and its partitions have taken.
 	work float64
 }

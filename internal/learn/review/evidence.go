@@ -71,6 +71,8 @@ type evidence struct {
 	MeasuredLossGain *float64 `json:"measured_loss_gain,omitempty"`
 	// IsRefuted is set if the results of similar groups refute the prediction.
 	IsRefuted bool `json:"refuted,omitempty"`
+	// IsFeature is set if the inside is no outlier among the features of the outside.
+	IsFeature bool `json:"feature,omitempty"`
 	// Separation is the gap between the sides' mean scores over the mean of their deviations.
 	Separation float64 `json:"separation"`
 	requirement
@@ -111,14 +113,18 @@ func (p *partition) measureEvidence(required requirement) evidence {
 //   - A cut through noise also has a shift, which does not last to a client's other data. What lasts is measured
 //     by the log-likelihood that a held-out signature gains beyond chance.
 func (e evidence) boundLossGain(required requirement) float64 {
-	// The relative error of a separation is mostly that of a deviation.
-	computeDivisor := func(count float64) float64 { return 1 + required.errorCount/math.Sqrt(2*max(count, minVariance)) }
-	squaredShift, separation := e.squaredShift, e.Separation/computeDivisor(e.independentCount)
+	squaredShift, separation := e.squaredShift, e.Separation/computeBoundDivisor(required.errorCount, e.independentCount)
 	if required.isProvisional {
-		divisor := computeDivisor(e.effectiveCount)
+		divisor := computeBoundDivisor(required.errorCount, e.effectiveCount)
 		squaredShift, separation = squaredShift/(divisor*divisor), e.leastSeparation/divisor
 	}
 	return max(min(lossPerSquaredShift*squaredShift, lossPerSignatureNat*(separation*separation/2-e.chanceGain)), 0)
+}
+
+// computeBoundDivisor returns the divisor that lowers a separation or a shift of count clients by errorCount standard errors.
+// Their relative error is mostly that of a deviation.
+func computeBoundDivisor(errorCount, count float64) float64 {
+	return 1 + errorCount/math.Sqrt(2*max(count, minVariance))
 }
 
 // computeTotalGain returns the log-likelihood, in nats, that all held-out signatures gain from a centroid for each side.

@@ -55,6 +55,9 @@ func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
 			r.addRefutedSplit(group, failed)
 		} else if failed = r.findRefutedComparison(group, comparisons); failed != nil {
 			failed.IsRefuted = true
+		} else if failed = r.findFeatureComparison(group, comparisons); failed != nil {
+			failed.IsFeature = true
+			r.addRefutedSplit(group, failed)
 		}
 	}
 	if failed != nil && !r.pool.IsInTransition(failed.neighbor) && r.canFold(group.ID, failed.neighbor.ID) {

@@ -47,6 +47,8 @@ type groupSample struct {
 	screenedCount int
 	// searchYield is the running mean of the splits and pending splits that a search adds.
 	searchYield float64
+	// feature is from the last full search that was conclusive about features.
+	feature medianFeature
 	// mergeOption is nil unless the last pair test kept the group and had a neighbor.
 	mergeOption *mergeOption
 	// evictionRate is the running mean of the members evicted from this sample for each of its reports.

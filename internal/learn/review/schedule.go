@@ -37,6 +37,8 @@ type testRecord struct {
 	changeCount, reviewCount, memberCount int
 	// neighbor is the ID and the revision of the nearest group of a pair test.
 	neighbor [2]uint64
+	// hasFeatures is set if that group has features.
+	hasFeatures bool
 	// measuredAt is the start of the measurement that a pair test saw, if that could change its outcome.
 	measuredAt float64
 	// keepsAnchor is set if a pair test has left its group anchored.
@@ -48,6 +50,7 @@ func (r *round) newTestRecord(group *grouping.Seed, neighbors []*grouping.Seed) 
 	record := testRecord{changeCount: sample.arrivalCount + sample.departureCount, reviewCount: r.reviewCount, memberCount: len(sample.members)}
 	if len(neighbors) > 0 {
 		record.neighbor = [2]uint64{neighbors[0].ID, neighbors[0].GetState().Revision}
+		record.hasFeatures = r.getSample(neighbors[0].ID).feature != medianFeature{}
 	}
 	// Measurements arrive continuously, and most change no decision.
 	if measurement := r.getMeasurement(group); r.isResultDue(group) ||
@@ -145,7 +148,7 @@ func (r *round) measureUrgency(sample *groupSample, last, current testRecord, gr
 		growth = 1 // A full sample gains no power; each signature is examined once.
 	}
 	urgency := float64(current.changeCount-last.changeCount) / max(growth*float64(len(sample.members)), minSideClients)
-	if last.reviewCount == 0 || last.neighbor != current.neighbor || last.measuredAt < current.measuredAt {
+	if last.reviewCount == 0 || last.neighbor != current.neighbor || current.hasFeatures && !last.hasFeatures || last.measuredAt < current.measuredAt {
 		urgency++
 	}
 	if urgency > 0 && last.reviewCount > 0 {

@@ -30,7 +30,7 @@ type candidate struct {
 // searchCandidates returns the partitions that meet required and have minClientCount clients on each side, with the smaller side inside.
 // They are in descending order of their total gain, so that regions are split off before the most distinct parts of them.
 func (c *cohort) searchCandidates(required requirement, minClientCount int) []candidate {
-	var narrow, broad, fitted []candidate
+	var narrow, broad []candidate
 	addCandidate := func(p *partition, isBroad bool) evidence {
 		if p.inside.count > p.outside.count {
 			p.swapSides()
@@ -38,7 +38,7 @@ func (c *cohort) searchCandidates(required requirement, minClientCount int) []ca
 		e := p.measureEvidence(required)
 		// The tiny candidates of an incomplete sample resemble chance clusters, and later clients test them anyway.
 		if !isBroad && !required.isProvisional && e.ClientCount >= minSideClients && !isBroadShare(e.ClientCount, e.OtherClientCount) {
-			fitted = append(fitted, candidate{p, e})
+			c.smallPartitions = append(c.smallPartitions, candidate{p, e})
 		}
 		switch {
 		case !e.supportsSplit(minClientCount):
@@ -70,7 +70,7 @@ func (c *cohort) searchCandidates(required requirement, minClientCount int) []ca
 		order := c.sortByComponent(index*len(c.members)/componentStarts, mixtureIterations)
 		addCandidate(c.fitPartition(order[:len(order)/5], true, maxRelabelPasses), true)
 	}
-	candidates := slices.Concat(excludeFeatures(excludeCrossedCandidates(narrow), fitted), broad)
+	candidates := slices.Concat(excludeCrossedCandidates(narrow), broad)
 	if len(candidates) == 0 {
 		if found, isFound := c.searchGap(required); isFound && found.supportsSplit(minClientCount) {
 			return []candidate{found}

@@ -59,8 +59,15 @@ func (r *round) searchSample(sample *groupSample, memberLimit int) []candidate {
 		required, minClientCount = getProvisionalRequirement(r.config, plausibleErrors), minSideClients
 	}
 	candidates := c.searchCandidates(required, minClientCount)
-	r.work += c.work
-	return candidates
+	if r.work += c.work; !r.isComplete(sample) {
+		return candidates // Later clients may show a tiny candidate to be no feature.
+	}
+	if feature, isConclusive := measureFeatures(c.smallPartitions); isConclusive && len(members) == len(sample.members) {
+		sample.feature = feature
+	}
+	return slices.DeleteFunc(candidates, func(found candidate) bool {
+		return r.isFeature(sample, found, float64(found.ClientCount)/float64(len(sample.members)))
+	})
 }
 
 // measureSampledShare returns the share of found's clients among them and parent's sample.
@@ -88,7 +95,7 @@ func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare 
 		return false
 	}
 	intent, lossGain := r.makeSplit(parent, found, childShare/remainingShare, taken), found.LossGainBound
-	if r.isRefuted(intent, lossGain) || r.isRefutedByResults(parent, lossGain, found.ClientCount) {
+	if r.isFeature(r.getSample(parent.ID), found, childShare) || r.isRefuted(intent, lossGain) || r.isRefutedByResults(parent, lossGain, found.ClientCount) {
 		return false
 	}
 	if anchored := r.pool.FindAnchoredGroup(intent.ChildEstimate.Centroid); anchored != nil && r.isChildsCommunity(anchored, intent) {

@@ -30,6 +30,7 @@ type eventEvidence struct {
 	PredictedLossGain float64  `json:"predicted_loss_gain"`
 	LossGainBound     float64  `json:"loss_gain_bound"`
 	MeasuredLossGain  *float64 `json:"measured_loss_gain"`
+	IsFeature         bool     `json:"feature"`
 
 	Cause                api.EventType `json:"cause"`
 	RestoredGroup        uint64        `json:"restored_group"`
@@ -200,6 +201,8 @@ func (e eventEvidence) describeReason(eventType api.EventType) string {
 		return "it found no boundary between " + clients + " and the successor's"
 	case e.Reason != "":
 		return e.Reason
+	case e.IsFeature:
+		return "its clients shared only one of many overlapping features, such as an overused token"
 	case e.Cost != nil && (eventType == api.EventSplit || e.PredictedLossGain == 0):
 		return comparison + ": " + e.describeLossGain()
 	case e.Cost != nil:

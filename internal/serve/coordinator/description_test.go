@@ -29,6 +29,8 @@ func TestReviewerEventsStateTheirThreshold(t *testing.T) {
 	}{
 		{api.EventSplit, counts + `"predicted_loss_gain":0.1234,"loss_gain_bound":0.08,"cost":0.05}`,
 			"18 sampled clients differed from the other 271: a separate group had a predicted loss gain of 0.123, with a lower bound of 0.08 (cost 0.05)"},
+		{api.EventMerge, counts + `"predicted_loss_gain":0.1,"feature":true,"cost":0.025}`,
+			"its clients shared only one of many overlapping features, such as an overused token"},
 		{api.EventMerge, counts + `"predicted_loss_gain":0.1,"measured_loss_gain":0.004,"cost":0.025}`,
 			"a separate group had a measured loss gain of 0.004 (cost 0.025)"},
 		{api.EventMerge, counts + `"predicted_loss_gain":0,"loss_gain_bound":0,"cost":0.025}`, indistinct + "a separate group had a predicted loss gain of 0 (cost 0.025)"},
