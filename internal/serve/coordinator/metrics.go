@@ -21,7 +21,7 @@ func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	counter, gauge, status := prometheus.CounterValue, prometheus.GaugeValue, c.GetStatus()
 	emit("acfl_accepted_updates_total", "Updates that the cluster accepted.", counter, float64(status.AcceptedUpdateCount), nil)
 	emit("acfl_applied_updates_total", "Updates that the cluster applied and published.", counter, float64(status.AppliedUpdateCount), nil)
-	emit("acfl_discarded_updates_total", "Unrecoverable updates that an operator discarded.", counter, float64(status.DiscardedUpdateCount), nil)
+	emit("acfl_discarded_updates_total", "Unpublished updates that an operator discarded, or dropped by a restore.", counter, float64(status.DiscardedUpdateCount), nil)
 	emit("acfl_events_total", "Events that the cluster published.", counter, float64(status.EventCount), nil)
 	emit("acfl_clients", "Clients with an accepted update.", gauge, float64(status.ClientCount), nil)
 	emit("acfl_catalog_version", "The last epoch that this node knows to be published.", gauge, float64(status.Version), nil)
