@@ -16,7 +16,9 @@ import (
 // Load is shed by pressure, a number that rises from 0 to 1 between a soft and a hard limit.
 // A client is refused if its balance weight is under the pressure, so those that reported most recently go first.
 // Check-ins are shed before uploads, which already cost a download and local training.
+// From congestedLoad on, clients that ask are deferred, so that a fleet that obeys does not reach the limits.
 const (
+	congestedLoad    = 192
 	checkInSoftLimit = 384
 	checkInHardLimit = 512
 	uploadHardLimit  = 1024

@@ -76,6 +76,7 @@ type Coordinator struct {
 	quotaRefusals  prometheus.Counter
 	deployments    *prometheus.CounterVec
 	pacer          pacing.Pacer
+	congestion     capacity.CongestionLimit
 	startTime      time.Time
 	deferrals      *prometheus.CounterVec
 	checkInLimiter atomic.Pointer[rate.Limiter]

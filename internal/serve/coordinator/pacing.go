@@ -81,9 +81,11 @@ func (c *Coordinator) paceClient(
 	return err
 }
 
-// getCapacity combines the limits by which checkUploadCapacity refuses an upload on every node.
+// getCapacity combines the limits by which checkUploadCapacity refuses an upload.
 func (c *Coordinator) getCapacity(state *catalog.State) pacing.Capacity {
-	limit := c.Capacity.GetLimit()
+	limit, loadPressure := c.Capacity.GetLimit(), computePressure(float64(c.requestLoad.Load()), congestedLoad, checkInHardLimit)
+	congestionRate := c.congestion.AddSample(time.Now(), c.Ledger.GetView().Counters.Accepted, loadPressure > 0)
+	limit.UpdatesPerSecond, limit.Pressure = min(limit.UpdatesPerSecond, congestionRate), max(limit.Pressure, loadPressure)
 	combined := pacing.Capacity{UpdatesPerSecond: limit.UpdatesPerSecond, Pressure: limit.Pressure, Reason: api.DeferralCapacity}
 	if c.Ledger.GetPublicationDelay() > capacity.StallTimeout {
 		combined.Pressure = 1

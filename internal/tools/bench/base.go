@@ -35,8 +35,12 @@ func (t scopedTransport) transferBase(scope *connectionScope, checkIn *http.Requ
 	}
 	reply.Body = io.NopCloser(bytes.NewReader(body))
 	download, err := t.getPath(checkIn.Context(), scope, api.FormatModelURL(name, scope.baseName))
-	if err != nil || download.StatusCode != http.StatusOK && download.StatusCode != http.StatusNotFound {
-		return download, err
+	if err != nil {
+		return nil, err
+	}
+	if download.StatusCode != http.StatusOK && download.StatusCode != http.StatusNotFound {
+		download.Request = checkIn // The library takes a reply to another method for a redirect.
+		return download, nil
 	}
 	_, err = io.Copy(io.Discard, download.Body)
 	if err := errors.Join(err, download.Body.Close()); err != nil {
