@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// targetRequestCount is the target of the load of 7 nodes, in uploads of 0.8 MB.
+const targetRequestCount = 128
+
 // fleetModel is a cluster that serves uploads from a queue, and a fleet that uploads between half of and 1.5 times trainingSeconds after an invitation.
 type fleetModel struct {
 	offeredRate     float64
@@ -16,16 +19,18 @@ type fleetModel struct {
 // simulateFleet returns the mean accepted rate and the longest wait of an upload, from firstSecond to lastSecond.
 func (m fleetModel) simulateFleet(firstSecond, lastSecond int) (meanRate, maxWaitSeconds float64) {
 	var limit CongestionLimit
-	var queuedCount, acceptedCount float64
+	var queuedCount, acceptedCount, relativeLoad float64
 	arrivals := make([]float64, lastSecond+2*m.trainingSeconds+1)
 	for second := range lastSecond {
-		invitedCount := min(m.offeredRate, limit.AddSample(time.Unix(int64(second), 0), uint64(acceptedCount), queuedCount > 0))
+		invitedCount := min(m.offeredRate, limit.AddSample(time.Unix(int64(second), 0), uint64(acceptedCount), relativeLoad))
 		for offset := range m.trainingSeconds + 1 {
 			arrivals[second+m.trainingSeconds/2+offset] += invitedCount / float64(m.trainingSeconds+1)
 		}
 		queuedCount += arrivals[second]
 		servedCount := min(queuedCount, m.getCapacity(second))
 		queuedCount, acceptedCount = queuedCount-servedCount, acceptedCount+servedCount
+		// Each upload takes 0.15 s and its wait, and the node refuses those beyond 8 times the target.
+		relativeLoad = min((0.15*servedCount+queuedCount)/targetRequestCount, 8)
 		if second >= firstSecond {
 			meanRate += servedCount / float64(lastSecond-firstSecond)
 			maxWaitSeconds = max(maxWaitSeconds, queuedCount/max(m.getCapacity(second), 1))
@@ -40,6 +45,7 @@ func TestInvitationsSettleNearTheCapacityForAnyTrainingTime(t *testing.T) {
 		for _, offeredRate := range []float64{550, 700, 2000} {
 			model := fleetModel{offeredRate, trainingSeconds, func(int) float64 { return capacity }}
 			meanRate, maxWaitSeconds := model.simulateFleet(1200, 3600)
+			t.Log(trainingSeconds, offeredRate, meanRate, maxWaitSeconds)
 			if meanRate < 0.85*capacity || maxWaitSeconds > 0.1+float64(trainingSeconds)/10 {
 				t.Errorf("%v offered with %d s of training: %.0f accepted a second, and a wait of %.1f s", offeredRate, trainingSeconds, meanRate, maxWaitSeconds)
 			}
@@ -67,6 +73,18 @@ func TestInvitationsRecoverAfterTheCapacityReturns(t *testing.T) {
 		return 1000
 	}}
 	if meanRate, _ := model.simulateFleet(1000, 1100); meanRate < 666 {
+		t.Errorf("%.0f accepted a second, expected all 667", meanRate)
+	}
+}
+
+func TestInvitationsRecoverSoonAfterASlowStart(t *testing.T) {
+	model := fleetModel{667, 0, func(second int) float64 {
+		if second < 5 {
+			return 50
+		}
+		return 1000
+	}}
+	if meanRate, _ := model.simulateFleet(60, 70); meanRate < 666 {
 		t.Errorf("%.0f accepted a second, expected all 667", meanRate)
 	}
 }

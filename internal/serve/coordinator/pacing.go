@@ -83,9 +83,10 @@ func (c *Coordinator) paceClient(
 
 // getCapacity combines the limits by which checkUploadCapacity refuses an upload.
 func (c *Coordinator) getCapacity(state *catalog.State) pacing.Capacity {
-	limit, loadPressure := c.Capacity.GetLimit(), computePressure(float64(c.requestLoad.Load()), congestedLoad, checkInHardLimit)
-	congestionRate := c.congestion.AddSample(time.Now(), c.Ledger.GetView().Counters.Accepted, loadPressure > 0)
-	limit.UpdatesPerSecond, limit.Pressure = min(limit.UpdatesPerSecond, congestionRate), max(limit.Pressure, loadPressure)
+	limit, load := c.Capacity.GetLimit(), float64(c.requestLoad.Load())
+	congestionRate := c.congestion.AddSample(time.Now(), c.Ledger.GetView().Counters.Accepted, load/targetMeanLoad)
+	limit.UpdatesPerSecond = min(limit.UpdatesPerSecond, congestionRate)
+	limit.Pressure = max(limit.Pressure, computePressure(load, deferralSoftLimit, checkInHardLimit))
 	combined := pacing.Capacity{UpdatesPerSecond: limit.UpdatesPerSecond, Pressure: limit.Pressure, Reason: api.DeferralCapacity}
 	if c.Ledger.GetPublicationDelay() > capacity.StallTimeout {
 		combined.Pressure = 1
