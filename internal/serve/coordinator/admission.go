@@ -16,13 +16,12 @@ import (
 // Load is shed by pressure, a number that rises from 0 to 1 between a soft and a hard limit.
 // A client is refused if its balance weight is under the pressure, so those that reported most recently go first.
 // Check-ins are shed before uploads, which already cost a download and local training.
-// Clients that ask are deferred earlier, and the invitations aim at targetMeanLoad, so a fleet that obeys seldom reaches those limits.
+// From congestedLoad on, clients that ask are deferred, so that a fleet that obeys does not reach the limits.
 const (
-	targetMeanLoad    = 128
-	deferralSoftLimit = 192
-	checkInSoftLimit  = 384
-	checkInHardLimit  = 512
-	uploadHardLimit   = 1024
+	congestedLoad    = 192
+	checkInSoftLimit = 384
+	checkInHardLimit = 512
+	uploadHardLimit  = 1024
 	// In those limits a request counts once, and once more for each loadUnitBytes of its body, up to maxRequestLoad.
 	loadUnitBytes    = 128 << 10
 	maxRequestLoad   = 64
