@@ -116,13 +116,20 @@ def leave_samples(reply):
     return reply
 
 
-def time_rounds(url, create_model, create_batch, state_file):
-    model, cluster = create_model(), acfl.Cluster(url)
-    cluster.create_task(encode_task(model))
+def create_unsampled_task(url, task_file):
+    """Return the Cluster of a task that releases each update, and samples no round."""
+    cluster = acfl.Cluster(url)
+    cluster.create_task(task_file)
     settings = {"type": "settings", "settings": {"grouping": {"min_release_clients": 1}}}
     httpx.post(f"{url}/v1/operations", json=settings, timeout=60).raise_for_status()
     send = httpx.Client.send
     httpx.Client.send = lambda *arguments, **options: leave_samples(send(*arguments, **options))
+    return cluster
+
+
+def time_rounds(url, create_model, create_batch, state_file):
+    model = create_model()
+    cluster = create_unsampled_task(url, encode_task(model))
     client, ratios = acfl.Client(cluster, "device", state_file), []
     for index in range(ROUND_COUNT):
         # New data makes each round compute its signature.

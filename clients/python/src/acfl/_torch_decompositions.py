@@ -1,4 +1,4 @@
-"""Rewrites of the ATen operators that PyTorch's ONNX exporter lacks or converts incorrectly."""
+"""Rewrites of the ATen operators that PyTorch's ONNX exporter lacks, or converts badly."""
 
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -16,6 +16,7 @@ def get_decompositions() -> dict[Any, Callable[..., Any]]:
     return {
         **{key: item for key, item in table.items() if "backward" in str(key)},
         aten.unbind.int: _unbind,
+        aten.select_backward.default: _compute_select_gradient,
         aten.index_put.default: _put_values,
         aten.index_put_.default: _put_values_in_place,
         aten.embedding_dense_backward.default: _compute_embedding_gradient,
@@ -26,6 +27,15 @@ def get_decompositions() -> dict[Any, Callable[..., Any]]:
 
 def _unbind(tensor: Tensor, dim: int = 0) -> list[Tensor]:
     return [tensor.select(dim, index) for index in range(tensor.shape[dim])]
+
+
+def _compute_select_gradient(
+    gradient: Tensor, shape: Sequence[int], dim: int, index: int
+) -> Tensor:
+    """Pad with zeros, which ONNX Runtime does faster than the default's scatter."""
+    dim, index = dim % len(shape), index % shape[dim]
+    padding = [0, 0] * (len(shape) - 1 - dim) + [index, shape[dim] - 1 - index]
+    return torch.constant_pad_nd(gradient.unsqueeze(dim), padding)
 
 
 def _put_values(

@@ -97,9 +97,7 @@ class _Passes(torch.nn.Module):
             id(tensor): TENSOR_PREFIX + aliases.get(name, name) for name, tensor in state.items()
         }
         self.parameter_names = [
-            name
-            for name, tensor in self._tensors.items()
-            if isinstance(tensor, torch.nn.Parameter) and tensor.is_floating_point()
+            name for name, tensor in self._tensors.items() if _is_weight(tensor)
         ]
         self.trainable_names = [name for name, item in self._tensors.items() if item.requires_grad]
         if not self.trainable_names:
@@ -128,7 +126,7 @@ class _Passes(torch.nn.Module):
             )
         for name, gradient in zip(trainable, gradients, strict=True):
             outputs[GRADIENT_PREFIX + name.removeprefix(TENSOR_PREFIX)] = gradient
-        return {name: tensor.detach() for name, tensor in outputs.items()}
+        return outputs
 
     def compute_metrics(self, inputs: Tensors) -> Tensors:
         outputs = self.compute_loss(inputs)
@@ -158,7 +156,16 @@ class _Passes(torch.nn.Module):
         batch = _replace_items(
             self._example_batch, [inputs[BATCH_PREFIX + key] for key in self._items]
         )
-        return torch.func.functional_call(self, state, (function, batch), tie_weights=False)
+        # Without requires_grad, matmul can copy a weight for each row instead of using one GEMM.
+        for key, item in members:
+            if _is_weight(item) and not state[key].requires_grad:
+                state[key] = state[key].detach().requires_grad_()
+        with torch.enable_grad():
+            return torch.func.functional_call(self, state, (function, batch), tie_weights=False)
+
+
+def _is_weight(tensor: torch.Tensor) -> bool:
+    return isinstance(tensor, torch.nn.Parameter) and tensor.is_floating_point()
 
 
 def _count_rows(items: Mapping[str, Any]) -> int:
@@ -203,8 +210,7 @@ def _check_graph(
             inputs[name] = inputs[name] + _CHECK_NOISE_SCALE * noise
         arrays = {name: tensor.numpy() for name, tensor in inputs.items()}
         for mode, function in functions.items():
-            with torch.no_grad():
-                expected = {name: tensor.numpy() for name, tensor in function(inputs).items()}
+            expected = {name: tensor.numpy(force=True) for name, tensor in function(inputs).items()}
             actual = graph.run_inputs(mode, arrays)
             for name in expected.keys() & actual.keys():
                 kind = name.partition(".")[0]

@@ -32,7 +32,7 @@ def convert_function(function: Callable[[Tensors], Tensors], inputs: Tensors) ->
     def call_function(*tensors: torch.Tensor) -> list[torch.Tensor]:
         outputs = function(dict(zip(inputs, tensors, strict=True)))
         output_names[:] = outputs
-        return list(outputs.values())
+        return [tensor.detach() for tensor in outputs.values()]
 
     shapes = [{0: torch.export.Dim.AUTO} if _is_batch(name) else None for name in inputs]
     try:
