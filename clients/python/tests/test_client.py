@@ -122,6 +122,14 @@ def test_superseded_sequence_is_not_renumbered(cluster, client):
     assert count_applied_updates(cluster) == 2
 
 
+def test_lost_receipt_causes_no_second_upload(client, proxy):
+    assignment = client.check_in(SIGNATURE)
+    proxy.requests.clear()
+    proxy.faults = [proxy.drop_reply]
+    assert client.upload(assignment, TRAINED, 1).duplicate
+    assert [bool(request.content) for request in proxy.requests] == [True, False]
+
+
 def test_indefinite_replies_cause_unchanged_resends(cluster, client, proxy):
     assignment = client.check_in(SIGNATURE)
     proxy.requests.clear()

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import subprocess
 import threading
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
@@ -13,6 +14,7 @@ import acfl
 from acfl._external import describe_tensor
 from acfl._safetensors import encode_tensors
 from acfl._state import State
+from mean_learner import TASK_FILE, MeanLearner
 
 
 class RecordingHandler(SimpleHTTPRequestHandler):
@@ -26,6 +28,7 @@ class Host(ThreadingHTTPServer):
     def __init__(self, directory):
         super().__init__(("127.0.0.1", 0), partial(RecordingHandler, directory=directory))
         self.directory, self.paths, self.sequence = directory / "published", [], 0
+        self.url = f"http://127.0.0.1:{self.server_port}/published/"
         self.state_file = directory / "state"
         (self.directory / "models").mkdir(parents=True)
 
@@ -58,8 +61,9 @@ class Host(ThreadingHTTPServer):
             return None if target is None else 1 + abs(parameters["weight"][0] - target)
 
         self.paths.clear()
-        url = f"http://127.0.0.1:{self.server_port}/published/"
-        model = acfl.select_model(url, self.state_file, compute_loss, retry_timeout=0, **options)
+        model = acfl.select_model(
+            self.url, self.state_file, compute_loss, retry_timeout=0, **options
+        )
         return model.source, model.group, model.parameters["weight"][0]
 
     def load_value(self):
@@ -72,6 +76,25 @@ def host(tmp_path):
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         yield server
         server.shutdown()
+
+
+def test_device_gets_the_model_that_a_cluster_published(host, executable, node_url, cluster):
+    def run_command(*arguments):
+        subprocess.run([executable, *arguments, "--endpoints", node_url], check=True)
+
+    cluster.create_task(TASK_FILE)
+    run_command("settings", "set", "grouping.min_publication_clients=1")
+    clients = [acfl.Client(cluster, f"device-{index}", None) for index in range(8)]
+    for _ in range(3):
+        results = [acfl.run_round(client, MeanLearner()) for client in clients]
+        cluster.flush()
+    run_command("model", "publish", host.directory, "--encoding", "f32")
+    learner = MeanLearner(held_out_target=(1, 2, 3, 4))
+    model = acfl.select_model(host.url, host.state_file, partial(learner.evaluate, config={}))
+    assert (model.source, model.group) == ("served", results[-1].group)
+    client = acfl.Client(cluster, "reader", None, download_encoding="f32")
+    expected = client.get_group_model(model.group).parameters
+    np.testing.assert_array_equal(model.parameters["mean"], expected["mean"])
 
 
 def test_best_candidate_is_stored_and_none_is_downloaded_twice(host):
