@@ -90,8 +90,9 @@ def test_client_killed_before_acknowledgment_contributes_once(
     output = subprocess.check_output(command, text=True)
     assert output == f"sequence=1 duplicate={is_accepted_before_kill}\n"
     assert count_applied_updates(cluster) == 1
-    first_upload, second_upload = proxy.list_uploads()
-    assert first_upload == second_upload
+    # The query of an accepted upload returns its receipt.
+    uploads = proxy.list_uploads()
+    assert uploads == uploads[:1] * (1 if is_accepted_before_kill else 2) != []
 
 
 def test_reinstalled_client_continues_its_sequence(cluster, state_file):
@@ -141,9 +142,9 @@ def test_indefinite_replies_cause_unchanged_resends(cluster, client, proxy):
         create_problem_fault(400, "truncated_body"),
     ]
     assert client.upload(assignment, TRAINED, 1).duplicate
-    # The PUT follows at once on the refused POST, and on the last one, whose offset is too high.
+    # The PUT follows at once on the refused POST. The last query returns the receipt.
     methods = [request.method for request in proxy.requests]
-    assert methods == ["PUT", "POST", "POST", "PUT", "POST", "POST", "PUT"]
+    assert methods == ["PUT", "POST", "POST", "PUT", "POST", "POST"]
     assert len({request.url for request in proxy.requests}) == len(set(proxy.list_uploads())) == 1
     assert count_applied_updates(cluster) == 1
 

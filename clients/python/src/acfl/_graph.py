@@ -1,4 +1,4 @@
-"""A learner that trains with the task's gradient graph. docs/phones.md has the graph's format."""
+"""A learner that trains with the task's gradient graph. docs/delivery.md has its format."""
 
 import hashlib
 from collections.abc import Collection, Iterable, Iterator, Mapping
