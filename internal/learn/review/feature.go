@@ -17,8 +17,9 @@ const (
 	minFeatureCount = 12
 	// maxFeatureSizeRatio is the multiple of the median feature's clients from which a subset is no feature.
 	maxFeatureSizeRatio = 2
-	// maxFeatureCostMultiple bounds the predicted loss gain that the rule can forgo.
-	maxFeatureCostMultiple = 4
+	// maxFeatureCostMultiple bounds the predicted loss gain that the rule can forgo, and maxRefutedCostMultiple that which
+	// one measurement can refute. In a task that learns slowly, a distinct dialect also measures little at first.
+	maxFeatureCostMultiple, maxRefutedCostMultiple = 4, 8
 )
 
 // medianFeature describes the features of a group. It is the zero value if the group has none.
@@ -51,10 +52,11 @@ func measureFeatures(fitted []candidate) (_ medianFeature, isConclusive bool) {
 	return medianFeature{grouping.ComputeMedian(shifts), grouping.ComputeMedian(shares), grouping.ComputeMedian(gains)}, true
 }
 
-// resemblesFeature reports whether the inside of c, which is clientShare of all clients, could be one more feature of host.
-func (r *round) resemblesFeature(host *groupSample, c candidate, clientShare float64) bool {
+// resemblesFeature reports whether the inside of c, which is clientShare of all clients, could be one more feature of host
+// with a predicted gain below costMultiple times the cost.
+func (r *round) resemblesFeature(host *groupSample, c candidate, clientShare, costMultiple float64) bool {
 	return clientShare < maxFeatureSizeRatio*host.feature.clientShare &&
-		c.PredictedLossGain < maxFeatureCostMultiple*r.config.GroupCost && !c.hasArrivedLate()
+		c.PredictedLossGain < costMultiple*r.config.GroupCost && !c.hasArrivedLate()
 }
 
 // isFeature also requires the lower bound of the shift to be below the median feature's, so a subset with more clients
@@ -62,7 +64,7 @@ func (r *round) resemblesFeature(host *groupSample, c candidate, clientShare flo
 func (r *round) isFeature(host *groupSample, c candidate, clientShare float64) bool {
 	divisor := computeBoundDivisor(confidenceErrors, float64(c.ClientCount))
 	return (r.isComplete(host) || host.feature.lossGain > r.config.GroupCost) &&
-		c.squaredShift/(divisor*divisor) < host.feature.squaredShift && r.resemblesFeature(host, c, clientShare)
+		c.squaredShift/(divisor*divisor) < host.feature.squaredShift && r.resemblesFeature(host, c, clientShare, maxFeatureCostMultiple)
 }
 
 // findFeatureComparison returns the comparison with the neighbor of which group is a feature, or nil. All comparisons have passed.
@@ -75,7 +77,8 @@ func (r *round) findFeatureComparison(group *grouping.Seed, comparisons []compar
 		host := r.getSample(c.neighbor.ID)
 		clientShare := float64(clientCount) / float64(clientCount+len(host.members))
 		needsMeasuredGain := host.feature.lossGain > r.config.GroupCost && r.findMeasuredNeighbor(group) == c.neighbor
-		if r.isFeature(host, c.candidate, clientShare) || needsMeasuredGain && r.resemblesFeature(host, c.candidate, clientShare) {
+		if r.isFeature(host, c.candidate, clientShare) ||
+			needsMeasuredGain && r.resemblesFeature(host, c.candidate, clientShare, maxRefutedCostMultiple) {
 			return &comparisons[index]
 		}
 	}
