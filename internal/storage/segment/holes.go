@@ -100,7 +100,7 @@ func (s *Store) punchHoles(g *segment, live []keyedLocation, compactor *writer) 
 	defer file.Close()
 	var holeBytes int64
 	for _, hole := range holes {
-		if err := punchHole(file, hole); err != nil {
+		if err := s.options.punchHole(file, hole); err != nil {
 			return err
 		}
 		holeBytes += hole.end - hole.start

@@ -73,6 +73,9 @@ type Options struct {
 	GetBatchDelay func() time.Duration
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
+
+	// punchHole is set by tests, whose file system in memory has no holes.
+	punchHole func(vfs.File, extent) error
 }
 
 // A segment is one file. The store's mutex guards its mutable fields.
@@ -169,6 +172,9 @@ func Open(options Options) (*Store, error) {
 	}
 	if options.GetBatchDelay == nil {
 		options.GetBatchDelay = func() time.Duration { return 0 }
+	}
+	if options.punchHole == nil {
+		options.punchHole = punchHole
 	}
 	s := &Store{
 		options:        options,
