@@ -149,7 +149,8 @@ func (v *View) countRemovedUpdates(catalog *ledgerpb.Catalog, ranges []*ledgerpb
 // MergeClient gives live what it lacks of the backup's record restored: a higher sequence number, or a block that it has no record of.
 func MergeClient(live, restored *ledgerpb.Client) (isChanged bool) {
 	if restored.Sequence > live.Sequence {
-		live.Sequence, live.BodyDigest, isChanged = restored.Sequence, restored.BodyDigest, true
+		// The declared digest is that of the earlier body, whose query must not get a receipt for this sequence number.
+		live.Sequence, live.BodyDigest, live.DeclaredDigest, isChanged = restored.Sequence, restored.BodyDigest, 0, true
 	}
 	if restored.Blocked && !live.Blocked && live.BlockChangeUnixMilliseconds == 0 && live.UnblockCount == 0 {
 		live.Blocked, live.BlockChangeUnixMilliseconds, isChanged = true, restored.BlockChangeUnixMilliseconds, true
