@@ -222,8 +222,7 @@ func (c *testCluster) countSyncs(interval time.Duration, concurrentCount int) (p
 func TestLoadedClusterSyncsOnceInEachFlushIntervalAndLightOneAtOnce(t *testing.T) {
 	for interval, expected := range map[time.Duration][2]int64{25 * time.Millisecond: {25, 27}, 480 * time.Millisecond: {20, 50}} {
 		runWithOptions(t, 12, Options{}, func(t *testing.T, c *testCluster) {
-			// The fragments of a flush share one sync if the jitter is below the transport's burst duration.
-			c.Network.SetDelay(250*time.Microsecond, time.Millisecond)
+			c.Network.SetDelay(500*time.Microsecond, 2*time.Millisecond)
 			payloadCount, syncCount := c.countSyncs(interval, 2)
 			isBatching := c.Nodes[1].Transport.GetFlushInterval() > 0
 			if syncCount < expected[0] || syncCount > expected[1] || isBatching != (payloadCount > 100) {
