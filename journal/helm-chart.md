@@ -19,3 +19,7 @@ A ReplicaSet creates the next pod while the last one terminates. The anti-affini
 The chart passes `--zone` from the value that selects the worker, so the zones that `acfl cluster status` checks cannot differ from the placement.
 
 **Wrong guess.** The first upgrade check assumed four nodes, as on the main branch. The released manifest has three, so the upgrade step sets `replicas`.
+
+**One complete run.** A script stood in for the kubelet beside that control plane, and ran each container in a chroot as user 65532, with BusyBox, its own network namespace and the real host names.
+The manual's commands upgraded a 0.3.1 cluster with all 263 updates. On six nodes they then did a rolling restart and replaced a volume under load (3,843 acknowledged, all applied),
+added and removed a node, and backed up to MinIO.

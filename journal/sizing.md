@@ -1,0 +1,36 @@
+# `acfl plan`
+
+**Problem.** The manual had a disk formula of four rows and six special cases, which repeated `capacity.Plan` by hand, and nothing for the network or the number of nodes.
+
+**Design.** The groups' space is `capacity.Plan`. The traffic is the sum of five terms, each from the code that causes it: fragments (`quorum.EstimateCode`), sums, blobs,
+encoded bodies (all three from the scheduler's step rates, `epoch.SteadyLoad`) and downloads. The workload's sizes are inputs.
+The memory is the smallest setting whose shares hold the held payloads, the encoded bodies and a step, up to the default. Only the two constants of the processor time are fitted.
+
+## Estimate / measurement, for each node
+
+Each row is one run. The local ones are `scripts/measure-load` on a shared machine; their downloads are computed from the generator's counts.
+
+| Nodes, parameters × groups, uploads a second | Sent, MB/s | To peers, MB/s | Disk in use, GB | Memory, GB | Cores |
+|---|---|---|---|---|---|
+| 12 VMs, 6.4M × 240, 667, aged less | 212 / 210 | | 11.8 / 9.9 | 12.9 / 12.8 | 3.2 / 3.9 |
+| The same with a zone down | 351 / 315 | | | 12.9 / 12.8 | 5.3 / 4.9 |
+| 12 VMs, fully aged | 212 / 195 | 123 / 125 | 11.8 / 11.2 | 12.9 / 12.7 | 3.2 / 2.5 to 3.9 |
+| 6, 1.4M × 12, 60 | 12.8 / 13.4 | 9.3 / 9.6 | 0.45 / 0.42 | Not limited | 0.23 / 0.27 |
+| 8, 4M × 6, 30 | 12.9 / 15.7 | 9.2 / 11.1 | 0.49 / 0.44 | 1.34 / 1.21 | 0.20 / 0.24 |
+| 4, 50,000 × 30, 400 | 20.1 / 23.9 | 15.1 / 16.9 | 0.42 / 0.38 | 0.81 / 0.69 | 0.78 / 0.87 |
+| 4, 1M × 30, 200 | 33.5 / 37.7 | 21.0 / 23.2 | 0.98 / 1.06 | 1.34 / 1.24 | 0.72 / 0.71 |
+| **Run after the model was final** | | | | | |
+| 6, 2.5M × 10, 80 | 23.9 / 28.6 | 15.6 / 18.2 | 0.65 / 0.62 | 1.07 / 0.96 | 0.40 / 0.39 |
+| 10, 200,000 × 20, 150 | 13.1 / 15.8 | 10.1 / 11.1 | 0.33 / 0.34 | **0.81 / 0.52** | 0.26 / 0.24 |
+| 4, 12M × 3, 12 | 26.1 / 32.1 | 17.1 / 21.2 | 1.09 / 1.01 | 2.42 / 2.26 | 0.38 / 0.39 |
+| 6, 2.5M × 10, 80, after the fixed memory rose to 768 MiB | 23.9 / 26.5 | 15.6 / 18.4 | 0.65 / 0.67 | 1.34 / 1.15 | 0.40 / 0.37 |
+
+The nodes ran with the planned `limits.memory_bytes`, and their caches grow to it. So that column shows that the setting carries the load, and not that a smaller one would fail.
+The bold miss is the smallest allowed setting. A node of the VMs counts the cores of its tunnel; the process alone took 1.6 to 2.5.
+
+**Misses.** 0.3.1's generator sends no check-in without a model, and the 12 VMs took 0.87 cores each for it, against an estimate of 1.2.
+The disk to provision is a bound, with a complete history, an outage and the reserve: 28.7 GB for the 12 VMs. They had 24 GB, and used 18 GB with a zone down for minutes.
+The plan selects 16 nodes for that load, since 12 need 88% of their links with a zone down. Twelve did miss their latency then; 16 were not run.
+
+**Wrong guess.** The first version assumed that an owner has its vectors cached, and was 12 to 25% under each local run's peer traffic. The fetches were a third to four fifths of the blobs' writes.
+The local runs are still up to a fifth above the estimate, which has no term for the first downloads, the Raft log, or the larger fragments of a lightly loaded node.
