@@ -21,6 +21,10 @@ The convolutions and the large LSTM were first run after the last change. The fi
 Two models miss the target, because their passes are cheap. The small LSTM needs 67 ms, and three requests, four durable transactions and eight imports of a model add about 30.
 The perceptron sees only 256 examples, so the costs per parameter dominate: storing the deployed model (97 ms), encoding the update (52), the check-in (35) and reading the incumbent (32).
 
+With PyTorch 2.10 and the same round, three later runs gave 1.07 to 1.09, 1.32 to 1.38, 1.08 to 1.17, 1.69 to 1.80 and 1.20 to 1.28, in the table's order, so the large LSTM misses too.
+A new profile of the perceptron's 1,140 ms is flat: writing the deployed model 97, encoding the update 85, decoding the offer 70, imports 48, reading the incumbent 47, the sketch 26.
+The target leaves 130 ms for all of them, less than the encoding and decoding alone take in NumPy. No change was made.
+
 ## Each change
 
 The milliseconds are those of one profile of the perceptron before and one after, not of separate builds.

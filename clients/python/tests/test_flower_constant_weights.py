@@ -33,9 +33,11 @@ def test_reentrant_checkpoint_keeps_signature(cluster):
     assert_parallel_signatures(cluster.get_reference(), plain, CheckpointingClient())
 
 
-@pytest.mark.skipif(
+@pytest.mark.xfail(
     "has_torch_function" not in torch.autograd.backward.__code__.co_names,
     reason="this PyTorch, as 2.10, does not show torch.autograd.backward to a TorchFunctionMode",
+    raises=AssertionError,
+    strict=True,
 )
 def test_autograd_backward_keeps_signature(cluster):
     class AutogradClient(ConfigurableClient):
