@@ -87,7 +87,10 @@ func (s *seedSum) addTally(tally *ledgerpb.Tally) {
 // unless their payloads are smaller than their sum. The worker reads the others' payloads again when their owner asks.
 func (e *sealedEpoch) selectSummedGroups(ingress uint64, maxBytes int) map[uint64]bool {
 	bodyBytes, sumBytes, isSummed := e.bodyBytes[ingress], e.plan.CountDeltaSumBytes(), map[uint64]bool{}
-	for _, group := range slices.SortedFunc(maps.Keys(bodyBytes), func(left, right uint64) int { return bodyBytes[right] - bodyBytes[left] }) {
+	compareGroups := func(left, right uint64) int {
+		return cmp.Or(bodyBytes[right]-bodyBytes[left], cmp.Compare(left, right))
+	}
+	for _, group := range slices.SortedFunc(maps.Keys(bodyBytes), compareGroups) {
 		if maxBytes -= sumBytes; maxBytes < 0 || bodyBytes[group] < sumBytes {
 			break
 		}
