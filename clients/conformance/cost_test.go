@@ -52,11 +52,16 @@ func replaceJVMOptions(command []string, options ...string) []string {
 // TestJavaHeap includes the download of the reference, a base, a trial's models and the local baseline.
 func TestJavaHeap(t *testing.T) {
 	t.Parallel()
-	// The serial collector gives two thirds of the heap to the only generation that fits this tensor.
-	command := replaceJVMOptions(buildJavaDriver(t), "-Xmx96m", "-XX:+UseG1GC")
-	d := newDevice(t, startCluster(t, clustertest.BuildExecutable(t), 1, largeRowCount), command)
-	d.measureRounds(3, 2)
-	d.requireDownload(api.ModelsPath, true)
+	executable, command := clustertest.BuildExecutable(t), buildJavaDriver(t)
+	// The serial collector gives only 64 MiB to the one generation that fits this tensor, of which two copies take 59.5.
+	for _, collector := range []string{"G1", "Serial"} {
+		t.Run(collector, func(t *testing.T) {
+			t.Parallel()
+			d := newDevice(t, startCluster(t, executable, 1, largeRowCount), replaceJVMOptions(slices.Clone(command), "-Xmx96m", "-XX:+Use"+collector+"GC"))
+			d.measureRounds(3, 2)
+			d.requireDownload(api.ModelsPath, true)
+		})
+	}
 }
 
 // TestRoundCost measures the rounds of a phone that is in no sample.

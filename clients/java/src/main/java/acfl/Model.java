@@ -1,15 +1,24 @@
 package acfl;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /**
  * Trainable tensors by name, in a mapped file or in their wire format. The library keeps every
  * model in this form, so that the heap holds at most one copy besides the learner's.
  */
 final class Model {
+  interface Parser {
+    Model parseModel() throws IOException;
+  }
+
   private final Map<String, Values> tensors;
 
   Model(Map<String, Values> tensors) {
@@ -44,6 +53,29 @@ final class Model {
       copy.put(tensor.getKey(), file.getValues(tensor.getKey(), tensor.getValue().getLength()));
     }
     return new Model(copy);
+  }
+
+  /** Returns an equal model that lets the collector free this one. parser then creates it again. */
+  Model holdSoftly(Parser parser) {
+    var reference = new AtomicReference<>(new SoftReference<>(this));
+    Supplier<Model> source =
+        () -> {
+          Model model = reference.get().get();
+          try {
+            if (model == null) {
+              model = parser.parseModel();
+              reference.set(new SoftReference<>(model));
+            }
+          } catch (IOException error) {
+            throw new UncheckedIOException(error);
+          }
+          return model;
+        };
+    Map<String, Values> views = new LinkedHashMap<>();
+    tensors.forEach(
+        (name, values) ->
+            views.put(name, new Values(values.getLength(), output -> source.get().getValues(name).fillArray(output))));
+    return new Model(views);
   }
 
   Map<String, float[]> copyParameters() {

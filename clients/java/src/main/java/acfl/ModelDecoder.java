@@ -45,10 +45,18 @@ record ModelDecoder(
 
   /** Omits the validation of the values, for a body that has passed it. */
   Model parseModel(ByteBuffer body) throws IOException {
-    TensorFile file =
-        encoding == Encoding.PACKED ? decompressModel(body) : TensorFile.parseBody(body);
+    if (encoding != Encoding.PACKED) {
+      return Model.parseFile(task, TensorFile.parseBody(body));
+    }
+    TensorFile file = decompressModel(body);
     String baseName = file.getMetadata(BASE_KEY);
-    Model offsets = parseOffsets(file, baseName.isEmpty() ? null : getBase(baseName));
+    StoredFile.Content base = baseName.isEmpty() ? null : getBase(baseName);
+    // A round holds several models, and body is mapped, so only their decompressed form would need the heap.
+    return parsePackedModel(file, base).holdSoftly(() -> parsePackedModel(decompressModel(body), base));
+  }
+
+  private Model parsePackedModel(TensorFile file, StoredFile.Content base) throws InvalidDataException {
+    Model offsets = parseOffsets(file, base);
     Map<String, Values> tensors = new LinkedHashMap<>();
     for (TensorSchema schema : task.listTrainableTensors()) {
       String name = schema.name();
