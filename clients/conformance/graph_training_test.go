@@ -50,11 +50,18 @@ func buildGraphExample(t *testing.T) *graphExample {
 		}
 	}
 	e := &graphExample{executable: clustertest.BuildExecutable(t), directory: t.TempDir()}
+	options := []string{
+		"../c/example/onnx_runner.c", "-isystem", prefix + "/include/onnxruntime/core/session",
+		"-L", prefix + "/lib", "-Wl,-rpath," + prefix + "/lib", "-lonnxruntime",
+	}
+	if *graphRoundCount > 0 {
+		// The sanitizers would make a fleet's rounds five times as long.
+		options = append(options, "-fno-sanitize=all")
+	}
 	e.commands = map[string][]string{
 		"torch": {pythonExecutable, "driver/train_module.py"},
 		"java":  append(javatest.BuildCommand(t, "../..", "../java/example/*.java", ""), "TrainGraph"),
-		"c": {ctest.BuildProgram(t, ctest.BuildLibrary(t, "../.."), "../c/example/train_graph.c", "../c/example/onnx_runner.c",
-			"-isystem", prefix+"/include/onnxruntime/core/session", "-L", prefix+"/lib", "-Wl,-rpath,"+prefix+"/lib", "-lonnxruntime")},
+		"c":     {ctest.BuildProgram(t, ctest.BuildLibrary(t, "../.."), "../c/example/train_graph.c", options...)},
 	}
 	runProgram(t, pythonExecutable, "../../examples/export_graph.py", e.directory)
 	return e
