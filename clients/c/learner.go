@@ -43,7 +43,7 @@ func (l learner) computeGradient(reference client.Parameters) (client.Parameters
 		gradient[name] = make([]float32, len(values))
 	}
 	err := runCallback(l.ctx, func(a *arena) *C.char {
-		return C.call_compute_gradient(l.callbacks, new(a.convertModel(reference)), new(a.convertModel(gradient)), &hasData)
+		return C.call_compute_gradient(l.callbacks, new(a.convertModel(reference.Clone())), new(a.convertModel(gradient)), &hasData)
 	})
 	if err != nil || !hasData {
 		return nil, err
@@ -63,7 +63,7 @@ func (l learner) computeMetrics(parameters client.Parameters) (map[string]api.Me
 	var address *C.acfl_metric
 	var count C.size_t
 	if err := runCallback(l.ctx, func(a *arena) *C.char {
-		return C.call_compute_metrics(l.callbacks, new(a.convertModel(parameters)), &address, &count)
+		return C.call_compute_metrics(l.callbacks, new(a.convertModel(parameters.Clone())), &address, &count)
 	}); err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func convertLossFunction(ctx context.Context, function C.acfl_loss_function, arg
 	return func(parameters client.Parameters) (float32, error) {
 		loss := C.float(math.NaN())
 		err := runCallback(ctx, func(a *arena) *C.char {
-			return C.call_loss_function(function, argument, new(a.convertModel(parameters)), &loss)
+			return C.call_loss_function(function, argument, new(a.convertModel(parameters.Clone())), &loss)
 		})
 		return float32(loss), err
 	}

@@ -15,6 +15,8 @@ import (
 type assignment struct {
 	*client.Assignment
 	signature []float32
+	// trained is the memory of training_model.
+	trained client.Parameters
 	// device has made the check-in.
 	device *client.Client
 }
@@ -29,7 +31,7 @@ func (s *session) runRound(trainer client.Trainer) (*C.acfl_round, error) {
 		metricsError = round.MetricsError.Error()
 	}
 	return publishResult(a, C.acfl_round{
-		model: a.convertModel(round.Best), source: a.convertString(string(round.BestSource)), reason: a.convertString(round.Reason),
+		model: a.convertModel(round.Best.Clone()), source: a.convertString(string(round.BestSource)), reason: a.convertString(round.Reason),
 		group: C.uint64_t(round.Assignment.Group), sequence: C.uint64_t(round.Receipt.Sequence),
 		deferral:            a.convertString(string(round.Assignment.Deferral)),
 		next_upload_seconds: C.uint64_t(round.Assignment.NextUploadDelay.Seconds()), metrics_error: a.convertString(metricsError),
@@ -65,12 +67,13 @@ func acfl_check_in(handle *C.acfl_client, callbacks *C.const_learner, destinatio
 		if result.Assignment, err = s.device.CheckInAndEvaluate(s.ctx, result.signature, trainer.Evaluate); err != nil {
 			return nil, err
 		}
+		result.trained = result.TrainingParameters.Clone()
 		a := &arena{value: result}
 		return publishResult(a, C.acfl_assignment{
 			group: C.uint64_t(result.Group), version: C.uint64_t(result.Version), sequence: C.uint64_t(result.Sequence),
 			deferral: a.convertString(string(result.Deferral)), next_upload_seconds: C.uint64_t(result.NextUploadDelay.Seconds()),
 			client_config: a.convertConfig(result.ClientConfig),
-			served_model:  a.convertModel(result.Parameters), training_model: a.convertModel(result.TrainingParameters),
+			served_model:  a.convertModel(result.Parameters.Clone()), training_model: a.convertModel(result.trained),
 		}), nil
 	})
 }
@@ -86,7 +89,7 @@ func acfl_upload_update(handle *C.acfl_client, source *C.const_assignment, examp
 			return 0, errors.New("assignment is of another client, or of a task that was replaced")
 		}
 		assigned.Sequence = uint64(source.sequence)
-		update := client.Update{Trained: assigned.TrainingParameters, Signature: assigned.signature, ExampleCount: int(exampleCount)}
+		update := client.Update{Trained: assigned.trained, Signature: assigned.signature, ExampleCount: int(exampleCount)}
 		if !math.IsNaN(float64(servedLoss)) {
 			update.ServedLoss = new(float32(servedLoss))
 		}

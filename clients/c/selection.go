@@ -44,7 +44,7 @@ func acfl_select_model(
 		return convertSelection(client.SelectModel(s.ctx, s.buildSelectOptions(), func(model *client.Model) (float64, error) {
 			loss := C.float(math.NaN())
 			err := runCallback(s.ctx, func(a *arena) *C.char {
-				parameters, frozen := a.convertModel(model.Parameters), a.convertTensors(model.Frozen)
+				parameters, frozen := a.convertModel(model.Parameters.Clone()), a.convertTensors(model.Frozen)
 				return C.call_candidate_function(computeLoss, argument, &parameters, &frozen, &loss)
 			})
 			return float64(loss), err

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 	"unsafe"
 
@@ -65,6 +66,8 @@ func newSession(options *C.acfl_options) (*session, error) {
 		options: client.Options{
 			Task: C.GoString(options.task_name), RootCAs: roots, Encoding: api.Encoding(C.GoString(options.encoding)),
 			CacheDirectory: C.GoString(options.state_directory), UseModelURLs: bool(options.use_model_urls), ExternalTensors: externalTensors,
+			// Only the models that C code can modify are copied.
+			ShareModels:    true,
 			AttemptTimeout: time.Duration(options.attempt_timeout_ms) * time.Millisecond,
 			RetryTimeout:   time.Duration(options.retry_timeout_ms) * time.Millisecond,
 		},
@@ -119,6 +122,8 @@ func (s *session) disconnect() {
 func (s *session) close() {
 	s.cancel()
 	s.disconnect()
+	// The app outlives its job, and the runtime would return the memory only slowly.
+	debug.FreeOSMemory()
 }
 
 func findSession(handle *C.acfl_client) (*session, error) {
