@@ -60,3 +60,29 @@ On the small model Java's library time rose from 120 to 175 ms. The ask adds a T
 In Go the largest remaining item is the copy that each callback owns.
 
 A later profile of 80 Go rounds at 131,072 parameters and 100 tokens (ratios 1.18 to 1.34) found no single remedy. The held-out passes are 9% of the round, the four synced state writes 2.3%, the copies 1.7% and the check-in 1.1%.
+
+## Java: one connection for a round, and the serial collector
+
+By thread, the library's 170 ms on the small model were about 100 ms of the JIT compilers, 40 ms of the request threads and 26 ms of the caller's.
+A round made three TLS handshakes, and their code was much of what the compilers worked on. Each request had its own connection, because `HttpURLConnection`
+cannot evict one from its pool, and a retry behind a TCP load balancer needs a new one.
+
+| Option | Outcome |
+|---|---|
+| The platform's pool, with `Connection: close` on retries | Not built: the first retry would still reach the failed node |
+| The platform's pool without any closing | 55 to 118 ms after three rounds, in one run. It keeps the connection between rounds, which no phone does |
+| A socket factory as the pool's key, replaced after a failure, 5 idle seconds or the call's end | Chosen. Android's pool was not tried |
+
+Medians of rounds 2 to 10, old and new alternately:
+
+| Parameters | Tokens | Runs | Library before | After | Ratio before | After |
+|---|---|---|---|---|---|---|
+| 131,072 | 100 | 3 | 160 to 179 ms | 115 to 124 ms | 2.76 to 2.90 | 2.26 to 2.34 |
+| 131,072 | 2,000 | 3 | 159 to 172 ms | 110 to 127 ms | 1.18 to 1.19 | 1.16 to 1.17 |
+| 7,800,000 | 100 | 1 | 556 ms | 540 ms | 1.19 | 1.17 |
+
+The old code's ratios are below those of the table above, which were measured under another load. A small model on little data still misses 1.2: that would leave the library about 10 ms.
+
+The serial collector's old generation has 64 MiB, and two copies of the test's tensor take 59.5. The decompressed bodies of the packed models filled the rest.
+I first planned to decode every tensor in chunks, but `loadParameters` and the gradient need two copies anyway. Now only a soft reference holds a decompressed body, and its mapped
+download is decompressed again on demand. Six rounds pass in 96 MB with the G1, serial, parallel and Z collectors. They fail in 80 MB with G1. The rows above include this change.
