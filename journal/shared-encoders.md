@@ -16,4 +16,4 @@ A request for a peer's body never forwards, because two nodes that each took the
 On 12 machines at the target, fetched bodies were 15 MB/s of 1,145 MB/s of downloads. Through the loss of a zone, 2 of 74,821 phones with a base were redirected to a whole one.
 That task had [at most three bases a group](target-on-machines.md), so eviction was not exercised. The gain in CPU time was not measured apart from the other changes of that day.
 
-A restart of both encoders loses the bases, and each phone then downloads one whole model. A cache on disk would avoid that, and was not built.
+A restart of both encoders loses the bases, and each phone then downloads one whole model. [Stored bases](stored-bases.md) have since replaced those in memory.

@@ -52,8 +52,8 @@ func (c *packedCluster) checkIn(nodeID uint64, clientID string) api.CheckInReply
 	return require.Value(c.getCoordinator(nodeID).CheckIn(c.ctx, request))
 }
 
-// releaseHead publishes a head through nodeID, and advances the task time by duration.
-func (c *packedCluster) releaseHead(nodeID uint64, duration time.Duration) (name string) {
+// publishUpdate applies a random update through nodeID.
+func (c *packedCluster) publishUpdate(nodeID uint64) {
 	clientID, deviation := fmt.Sprint("client", len(c.heads)), 0.01
 	if len(c.heads) == 0 {
 		deviation = 1
@@ -64,6 +64,11 @@ func (c *packedCluster) releaseHead(nodeID uint64, duration time.Duration) (name
 	upload := api.UploadRequest{ClientID: clientID, Sequence: 1, Ticket: c.checkIn(nodeID, clientID).Ticket, ExampleCount: 1, Body: builder.Encode()}
 	c.group = c.sendUpload(nodeID, upload).Group
 	c.flushEpoch(nodeID)
+}
+
+// releaseHead publishes a head through nodeID, and advances the task time by duration.
+func (c *packedCluster) releaseHead(nodeID uint64, duration time.Duration) (name string) {
+	c.publishUpdate(nodeID)
 	served := c.checkIn(nodeID, "phone").Model
 	name = served.BaseName
 	require.True(c, served.Location == api.FormatModelURL(name, name) && len(served.Body) < 1000 && !slices.Contains(c.heads, name),
@@ -167,6 +172,21 @@ func TestBasesOutlastRollbackAndRestore(t *testing.T) {
 		c.testCluster = restored
 		require.Value(c.getCoordinator(1).Restore(c.ctx, &backup))
 		c.expectDifference(2, c.heads[2])
+	})
+}
+
+// An upgraded task's heads lack their bases too.
+func TestIdleGroupStoresTheHeadOfAnOperation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startPackedCluster(t, 3, 1)
+		former := c.releaseHead(1, time.Hour)
+		c.applyOperation(api.Operation{Type: api.EventPause, Group: c.group})
+		c.publishUpdate(1)
+		c.applyOperation(api.Operation{Type: api.EventApprove, Group: c.group})
+		c.flushEpoch(1)
+		name, bases := c.checkIn(1, "phone").BaseName, c.listBases(1)
+		require.True(t, name != former && len(bases) == 2 && strings.Contains(bases[1].Etag, name) && bases[1].BodyBytes > 0,
+			"the bases are %v, expected %q last", bases, name)
 	})
 }
 

@@ -2,8 +2,10 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,8 +31,10 @@ type scopedKey struct {
 func NewBodyMemory(limitBytes int64) *BodyMemory {
 	coreCount := runtime.GOMAXPROCS(0)
 	return &BodyMemory{
-		replies: bytecache.New[scopedKey](limitBytes), limitBytes: limitBytes, checkIns: newEncodingQueue(limitBytes, 2),
-		downloads: newEncodingQueue(limitBytes, max(2, coreCount/3)), differences: newEncodingQueue(limitBytes, max(1, coreCount/4)),
+		replies: bytecache.New[scopedKey](limitBytes), limitBytes: limitBytes,
+		checkIns:    newEncodingQueue(limitBytes, 2, requiredQueueTimeout),
+		downloads:   newEncodingQueue(limitBytes, max(2, coreCount/3), requiredQueueTimeout),
+		differences: newEncodingQueue(limitBytes, max(1, coreCount/4), optionalQueueTimeout),
 	}
 }
 
@@ -39,24 +43,29 @@ const (
 	encodingBytesPerParameter = 10
 	// Besides the cache, the encodings of each queue take 1/queueMemoryDivisor of its limit, unless a single one is larger.
 	queueMemoryDivisor = 8
+	// An encoding outlives its request, and keeps that version of the catalog in memory. So it waits only this long for its turn.
+	requiredQueueTimeout, optionalQueueTimeout = 10 * time.Second, 2 * time.Second
 )
 
 // An encodingQueue bounds the number and the memory of concurrent encodings, however many groups clients ask for.
 type encodingQueue struct {
 	usedBytes          *semaphore.Weighted
 	minBytes, maxBytes int64
+	timeout            time.Duration
 }
 
-func newEncodingQueue(cacheBytes int64, maxCount int) encodingQueue {
+func newEncodingQueue(cacheBytes int64, maxCount int, timeout time.Duration) encodingQueue {
 	minBytes := max(1, cacheBytes/queueMemoryDivisor/int64(maxCount))
-	return encodingQueue{semaphore.NewWeighted(minBytes * int64(maxCount)), minBytes, minBytes * int64(maxCount)}
+	return encodingQueue{semaphore.NewWeighted(minBytes * int64(maxCount)), minBytes, minBytes * int64(maxCount), timeout}
 }
 
-// runEncoding calls encode in its turn.
+// runEncoding calls encode in its turn, or fails after the timeout.
 func (q encodingQueue) runEncoding(ctx context.Context, parameterCount int, encode func() ([]byte, error)) ([]byte, error) {
 	byteCount := min(max(encodingBytesPerParameter*int64(parameterCount), q.minBytes), q.maxBytes)
+	ctx, cancel := context.WithTimeout(ctx, q.timeout)
+	defer cancel()
 	if err := q.usedBytes.Acquire(ctx, byteCount); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("wait for the encoding of other models: %w", err)
 	}
 	defer q.usedBytes.Release(byteCount)
 	return encode()

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -14,7 +15,7 @@ func TestConcurrentEncodingsFollowTheMemoryAndNotTheRequests(t *testing.T) {
 	const cacheBytes, maxCount = 2 << 30, 4
 	for parameterCount, expectedCount := range map[int]int32{1000: maxCount, 10_000_000: 2, 1 << 25: 1} {
 		synctest.Test(t, func(t *testing.T) {
-			queue, done := newEncodingQueue(cacheBytes, maxCount), make(chan struct{})
+			queue, done := newEncodingQueue(cacheBytes, maxCount, time.Second), make(chan struct{})
 			var startedCount atomic.Int32
 			var requests sync.WaitGroup
 			for range 20 {
@@ -48,4 +49,22 @@ func TestOutdatedDifferenceIsEvictedBeforeOlderBodies(t *testing.T) {
 		_, isCached := cache.findBody(key)
 		require.True(t, isCached == (index < 2), "isCached is %t for %v", isCached, key)
 	}
+}
+
+// Each waiting encoding keeps a version of the catalog in memory.
+func TestOverloadedQueueHasNoBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, startTime := newEncodingQueue(1<<30, 1, time.Second), time.Now()
+		var requests sync.WaitGroup
+		for range 100 {
+			requests.Go(func() {
+				_, _ = queue.runEncoding(t.Context(), 1, func() ([]byte, error) {
+					time.Sleep(300 * time.Millisecond)
+					return nil, nil
+				})
+			})
+		}
+		requests.Wait()
+		require.True(t, time.Since(startTime) <= 1300*time.Millisecond, "the last encoding ended after %v", time.Since(startTime))
+	})
 }

@@ -154,12 +154,14 @@ func (s *Store) encodeBody(ctx context.Context, state *State, source modelSource
 		case !s.bodies.differenceBudget.AllowN(time.Now(), parameterCount):
 			return nil, nil
 		}
-		return memory.differences.runEncoding(ctx, parameterCount, func() ([]byte, error) {
+		// A failure is a refusal, or the caller would pass the work on to the other encoders.
+		body, _ := memory.differences.runEncoding(ctx, parameterCount, func() ([]byte, error) {
 			if baseBody, err = s.loadBase(ctx, state, baseName); baseBody == nil {
 				return nil, err
 			}
 			return encode()
 		})
+		return body, nil
 	})
 }
 
