@@ -313,3 +313,17 @@ func TestErasedDataLeavesWithTheLastBackupThatPrecedesTheErasure(t *testing.T) {
 		require.True(t, (key == "") == (count == keepCount), "after %d later backups, the key with erased data is %q", count, key)
 	}
 }
+
+func TestRunThatWasPrunedMeanwhileFails(t *testing.T) {
+	store, task := newMemoryStore(), testTask{chunks: []string{"chunk-a"}}
+	stalled := store
+	stalled.intercept = func(operation, key string) error {
+		if operation == "put" && strings.HasSuffix(key, manifestSuffix) {
+			require.Value(store.getRepository().WriteBackup(t.Context(), task.writeBackup))
+			require.Value(store.getRepository().Prune(t.Context(), 1))
+		}
+		return nil
+	}
+	_, err := stalled.getRepository().WriteBackup(t.Context(), task.writeBackup)
+	require.ErrorContains(t, err, "was pruned")
+}

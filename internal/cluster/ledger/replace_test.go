@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+const replacementID, replacedVersion = 7, 1000
+
+func (h *harness) beginReplacement() {
+	retention := &ledgerpb.Retention{Id: replacementID, Replacement: true}
+	h.expectApplied(&ledgerpb.Command{Kind: &ledgerpb.Command_AddRetention{AddRetention: retention}})
+}
+
+// buildReplacement restores the groups of a new harness.
+func (h *harness) buildReplacement() *ledgerpb.Command {
+	view, seeds := h.GetView(), []*ledgerpb.Seed{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 5, Spare: true}}
+	return &ledgerpb.Command{Kind: &ledgerpb.Command_ReplaceTask{ReplaceTask: &ledgerpb.ReplaceTask{
+		Generation: view.Control.Generation, RetentionId: replacementID, Event: &ledgerpb.Event{Type: "restore"},
+		Catalog: &ledgerpb.Catalog{Version: replacedVersion, NextSeedId: 6, EventCount: view.Catalog.EventCount, Seeds: seeds},
+	}}}
+}
+
+func TestReplacementDropsUnpublishedUpdatesAndFencesEarlierCommands(t *testing.T) {
+	h := newHarness(t)
+	h.expectDecision(h.buildAccept("sealed", 1, "body", 1), Accepted)
+	h.expectApplied(h.buildSeal())
+	h.expectDecision(h.buildAccept("open", 1, "body", 2), Accepted)
+	h.beginReplacement()
+	publish, delayed, replacement := h.buildPublish(), h.buildAccept("delayed", 1, "body", 1), h.buildReplacement()
+	h.expectApplied(replacement)
+
+	h.expectRejected(replacement)
+	h.expectRejected(wrapPublish(publish))
+	h.expectDecision(delayed, Fenced)
+	// The ingress repeats a fenced attempt with a new stamp.
+	delayed.Update.Stamp = h.GetView().GetOpenEpoch()
+	h.expectDecision(delayed, Fenced)
+	h.expectDecision(h.buildAccept("sealed", 1, "body", 1), Duplicate)
+	h.expectDecision(h.buildAccept("open", 1, "body", 2), Duplicate)
+	for _, prefix := range []byte{updateBatchPrefix, reportPrefix} {
+		for key := range h.dumpStore() {
+			require.True(t, key[0] != prefix, "the store keeps the record %q of a dropped epoch", key)
+		}
+	}
+	h.expectDecision(h.buildAccept("delayed", 1, "body", 1), Accepted)
+	h.runEpoch()
+	expected := Counters{Accepted: 3, Applied: 1, Discarded: 2, Clients: 3}
+	require.True(t, h.GetView().Counters == expected, "the counters are %+v, expected %+v", h.GetView().Counters, expected)
+}
+
+func TestReplacementIsRejectedUnlessItAccountsForEveryErasure(t *testing.T) {
+	h := newHarness(t)
+	h.beginReplacement()
+	replacement := h.buildReplacement()
+	h.expectApplied(wrapClientChange("1", "a", ledgerpb.ChangeClient_ACTION_ERASE))
+	h.expectRejected(replacement)
+	replacement.GetReplaceTask().ErasureCount = 1
+	h.expectApplied(replacement)
+}
