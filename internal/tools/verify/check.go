@@ -84,13 +84,14 @@ func CheckHistory(history *History) []CheckResult {
 		omittedNames = append(omittedNames, CheckMarks, CheckMarkWeights)
 	}
 	var results []CheckResult
-	lastGeneration := history.selectLastGeneration()
+	generations := history.splitGenerations()
 	for _, checker := range checkers {
 		if slices.Contains(omittedNames, checker.name) {
 			continue
 		}
 		result := CheckResult{Name: checker.name, Promise: checker.promise}
-		if checker.check(history, &result); result.ObservationCount+result.ViolationCount == 0 && checker.isApplicable(lastGeneration) {
+		checker.check(history, &result)
+		if result.ObservationCount+result.ViolationCount == 0 && slices.ContainsFunc(generations, checker.isApplicable) {
 			result.addViolation("the check applies to this run, but has no observation")
 		}
 		results = append(results, result)

@@ -49,27 +49,34 @@ func (list replacements) getGeneration(version uint64) int {
 	return index
 }
 
-// selectLastGeneration returns the load since the last replacement. Only that decides whether a check must have an observation,
-// since a replacement can remove the earlier updates before any is released.
-func (h *History) selectLastGeneration() *History {
+// splitGenerations returns the loads between the replacements. A check must have an observation if it applies to one of them.
+// Their sum proves nothing, since each replacement can remove the earlier updates before any is released.
+func (h *History) splitGenerations() []*History {
 	list := h.listReplacements()
 	if len(list) == 0 {
-		return h
+		return []*History{h}
 	}
-	last, version := *h, list[len(list)-1].version
-	last.Updates = slices.DeleteFunc(h.listAcknowledged(), func(update *Update) bool { return update.BaseVersion < version })
-	last.WindowReads = slices.DeleteFunc(slices.Clone(h.WindowReads), func(read WindowRead) bool { return read.Version < version })
-	if len(last.WindowReads) > 0 {
-		firstWindow := last.WindowReads[0].Window
-		for index := range last.WindowReads {
-			last.WindowReads[index].Window -= min(last.WindowReads[index].Window, firstWindow)
+	generations := make([]*History, len(list)+1)
+	for number := range generations {
+		isOutside := func(version uint64) bool { return list.getGeneration(version) != number }
+		part := *h
+		part.Updates = slices.DeleteFunc(h.listAcknowledged(), func(update *Update) bool {
+			return isOutside(update.BaseVersion) || isOutside(update.Receipts[0].Epoch)
+		})
+		part.WindowReads = slices.DeleteFunc(slices.Clone(h.WindowReads), func(read WindowRead) bool { return isOutside(read.Version) })
+		if len(part.WindowReads) > 0 {
+			firstWindow := part.WindowReads[0].Window
+			for index := range part.WindowReads {
+				part.WindowReads[index].Window -= min(part.WindowReads[index].Window, firstWindow)
+			}
 		}
+		part.LossReports = map[uint64][]groupEpoch{}
+		for digest, reports := range h.LossReports {
+			part.LossReports[digest] = slices.DeleteFunc(slices.Clone(reports), func(report groupEpoch) bool { return isOutside(report.epoch) })
+		}
+		generations[number] = &part
 	}
-	last.LossReports = map[uint64][]groupEpoch{}
-	for digest, reports := range h.LossReports {
-		last.LossReports[digest] = slices.DeleteFunc(slices.Clone(reports), func(report groupEpoch) bool { return report.epoch < version })
-	}
-	return &last
+	return generations
 }
 
 // expandEvent returns event and its parts.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
 )
 
 // buildReplacedHistory restores the backup of version 1 after the last epoch. Group 3 returns under a new ID, and childGroup is removed.
@@ -55,4 +56,15 @@ func TestFaultyReplacementIsFound(t *testing.T) {
 			t.Errorf("%s: the failed checks are %v, expected %v", name, failed, test.expected)
 		}
 	}
+}
+
+func TestLateReplacementDoesNotExcuseACheckWithoutObservations(t *testing.T) {
+	const removedCount = (testEpochCount - 1) * communityWindowSize
+	history := buildReplacedHistory(removedCount, func(map[uint64][]float32) {})
+	// No two updates then share a base model, so CheckMarkWeights compares none.
+	for index, update := range history.Updates {
+		update.TrainingURL = fmt.Sprint(index)
+	}
+	failed := listFailedChecks(history)
+	require.True(t, slices.Equal(failed, []string{CheckMarkWeights}), "the failed checks are %v, expected %s", failed, CheckMarkWeights)
 }
