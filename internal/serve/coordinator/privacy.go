@@ -4,6 +4,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/privacy"
 	"github.com/acfl/acfl/internal/serve/ticket"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
@@ -42,7 +43,16 @@ func checkPrivateBase(state *catalog.State, base ticket.Ticket) error {
 // describePrivacy returns nil unless the task is private and this node has decoded it.
 func (c *Coordinator) describePrivacy(view *ledger.View) *api.PrivacyStatus {
 	if state := c.Catalog.GetLoaded(); state != nil && state.Privacy != nil {
-		return state.Privacy.DescribeBudget(view.GetSealedTaskTime())
+		return describeBudget(*state.Privacy, view)
 	}
 	return nil
+}
+
+// describeBudget takes the schedule from view, since mechanism can be from before a restore that has skipped windows.
+func describeBudget(mechanism privacy.Mechanism, view *ledger.View) *api.PrivacyStatus {
+	if !view.IsPrivate() { // The view can precede the task's creation.
+		return nil
+	}
+	mechanism.Schedule = ledger.DecodeSchedule(view.Control.Task.Windows)
+	return mechanism.DescribeBudget(view.GetSealedTaskTime())
 }
