@@ -92,3 +92,46 @@ Every run was verified. The windows were 14 to 34 s, so large had only 3 or 4 ep
 | Large | 207 / 133 / 142 | 58.2 / 53.7 / 59.6 | 0.41 | 0.33 | 909 / 774 / 516 | 532 / 338 / 395 |
 
 The pairs of medium give 0.44, 0.47 and 0.45, and 0.3.1 reached only 301 of 330 a second in the last. Small published 7 or 8 epochs in its window, against 2.
+
+## One wait for each step
+
+With [zones 10 ms apart](target-on-machines.md#the-briefs-load) the median was 133 ms, against 94 to 101 in 0.3.1. A check-in needs five round trips: two for its read, one for its fragments and two for its `Accept`.
+A request also waited for the follower's round, and then reached the leader just after its flush, which assumed a shorter link.
+
+Twelve local nodes without TLS ran behind a proxy that delays by 5 ms each way, at 250 check-ins a second of 1.4 million parameters. Each row is one run on a busy machine, in ms, and includes those above it.
+
+| Change | Read | Fragments | `Accept` | Client's p50 | p99 |
+|---|---|---|---|---|---|
+| The round trips alone | 20 | 10 | 20 | 50 | |
+| Before | 33 | 26 | 36 | 100 | 188 |
+| Followers forward at once | 25 | 27 | 31 | 88 | 118 |
+| An interval of 10 ms at that distance; heads are packed before their publication | 25 | 21 | 27 | 77 | 119 |
+| 0.3.1 | | | | 77 | 264 |
+
+On the 12 machines at 667 a second, two runs then had a median of 101 and 105 ms, a p99 of 235 and 236 ms, and 15 ms of CPU time. 0.3.1 had 85, 186 and 20.6, while it downloaded an eighth of the bytes.
+
+- Forwarding at once first raised the leader's envelopes by two fifths, since a read's heartbeats left with any urgent message. The leader now holds the reads until its round.
+- The distance was first the lowest round trip ever seen. Delays that began after the start then gave 40 ms, and a median of 114 ms. It is now the lowest of 32 pings.
+- An interval that follows the processors' load was not built. It would not batch on a machine with idle cores, and would give up a fifth of the CPU time there.
+- Sending fragments every 10 ms instead of 20 cost nothing measurable at this size: 15.4 ms against 15.7 and 13.9.
+
+**Within one zone the interval is 40 ms again, and the median pays for it.** Commit `d4fd5668` alternated with `823a1fb` on a machine of 32 cores that ran nothing else, though its host did. Both got the generator of `823a1fb`, and every run was verified.
+
+| Case | 0.3.1, CPU ms | Now | Ratio of the medians | Aim | p50 of 0.3.1, ms | Now | p99 of 0.3.1, ms | Now |
+|---|---|---|---|---|---|---|---|---|
+| Small | 6.38 / 6.05 / 6.00 | 3.57 / 3.57 / 4.63 | **0.59** | 0.45 | 30 / 28 / 28 | 74 / 73 / 91 | 194 / 222 / 305 | 221 / 182 / 268 |
+| Medium | 33.9 / 30.5 / 30.3 | 11.8 / 12.5 / 18.4 | 0.41 | 0.45 | 27 / 24 / 39 | 69 / 69 / 82 | 578 / 696 / 639 | 114 / 108 / 162 |
+| Large | 165 / 140 / 177 | 42.1 / 50.6 / 57.5 | 0.31 | 0.33 | 108 / 76 / 114 | 55 / 71 / 73 | 971 / 750 / 922 | 214 / 326 / 360 |
+
+The single pairs range from 0.35 to 0.61 in medium, and from 0.25 to 0.36 in large. The host took processor time in the last three runs. The gains of the longer interval, of stored bases and of decoding a base once were not measured apart.
+
+| Changes of a served model in the window, polled every 1.5 s | 0.3.1 | Now |
+|---|---|---|
+| Small, 14 to 17 s | 23 / 26 / 44 | 79 / 75 / 74 |
+| Medium, 25 to 33 s | 18 / 18 / 16 | 19 / 19 / 19 |
+| Large, 75 to 88 s | 20 / 23 / 15 | 36 / 23 / 31 |
+
+In large, 6, 4 and 4 groups changed at least three times, against 6, 6 and 3 in 0.3.1.
+
+**What stands in the way of small.** It publishes 7 or 8 epochs where 0.3.1 publishes 2, and its profile is flat: HTTP and the handlers 24%, peer frames 20%, Raft and applying the log 13%, epochs about 10%, the scheduler 10%, the reviewer 8%.
+No function exceeds 5%. Profile-guided optimization was not tried.

@@ -14,5 +14,16 @@ That replaces the leader's test of its disk. [docs/performance.md](../docs/perfo
 | Refusals count only the delay beyond a link's minimum | With the absolute latency, the remote node of a layout of two and one would refuse its own region for good |
 | Appends are weighted by their duration | With the plain mean, fsyncs of 60 ms did not make a node refuse in the test. Appends without a sync probably halved it |
 
-**Misses.** A leader that shared a core with 8 busy loops was not replaced, although the median was 54 ms; its pings presumably stayed within the margin of 10 ms.
+**The first version missed two cases.** A leader that shared a core with 8 busy loops was not replaced, although the median was 54 ms; its pings presumably stayed within the margin of 10 ms.
 With 3% of its transfers stalled, the leader was replaced, but the node kept serving, and the p99 stayed at 627 ms. A mean over two or three pings hides such a tail; the node's own request latency would show it.
+
+**Waits for a processor.** The starved leader's round trips were only 3 ms, since it is already running when it pings. Its timers were 8 ms late.
+The latency now includes four such waits, beyond the timer slack. That leader is now replaced.
+
+**Stalls.** A node that refuses has no requests, so their latency could not end the refusal, and pings remain the signal. A node takes the longest delay of each window,
+omits its worst peer, and is an outlier if 5 of 16 windows exceed four times the voters' median plus 100 ms. After one stall it pings in every tick, because a loaded node would see a stall in only a fifth of the windows (computed).
+The p99 of each second was back under 40 ms after 4 s, for a lossy leader, a lossy follower and a follower that was paused for 300 ms of each second.
+
+Comparing the same statistic on both sides was wrong. When all nodes began to stall, each crossed the threshold before its peers' reports arrived, and all refused. Peers now report their second-longest delay, and a node compares its fifth.
+
+**Limit.** One lossy link between the leader and a follower leaves the p99 at 549 ms, since each end omits the other as its worst peer.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -302,6 +303,22 @@ func TestLeaderWithoutOwnRequestsWorksInRoundsForBusyFollowers(t *testing.T) {
 		if limit := float64(2 * len(followers) * (roundCount + 1)); envelopeCount > limit {
 			t.Errorf("the leader sent %v envelopes in %d rounds, expected at most %v", envelopeCount, roundCount, limit)
 		}
+	})
+}
+
+func TestFollowerDoesNotForwardTheReadOfAnotherFollower(t *testing.T) {
+	runClusterTest(t, 3, 13, nil, func(t *testing.T, c *testCluster) {
+		_, followers := c.findRoles()
+		require.NoError(t, c.nodes[followers[0]].WaitForRead(c.newContext(time.Second)))
+		s, senderID := c.nodes[followers[0]].view.Load().session, c.nodes[followers[1]].view.Load().session.raftID
+		require.NoError(t, s.runOnLoop(t.Context(), func() error {
+			s.processReady()
+			s.reads.forwarded[senderID] = &raftpb.Message{Type: raftpb.MsgReadIndex.Enum(), From: new(senderID), To: new(s.raftID)}
+			if s.reads.flushReads(); s.raft.HasReady() {
+				t.Error("the follower passed the MsgReadIndex to Raft")
+			}
+			return nil
+		}))
 	})
 }
 

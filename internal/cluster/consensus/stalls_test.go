@@ -8,6 +8,7 @@ import (
 
 // stallLinks delays the messages of nodeIDs by a retransmission timeout, stallCount times for one tick of the pings.
 // The period is an odd number of ticks, since an idle node pings in every second one.
+// It is so long that most windows have no stall, and the rule for the mean latency does not apply.
 func (c *testCluster) stallLinks(stallCount int, nodeIDs ...uint64) {
 	setDelay := func(delay time.Duration) {
 		for _, nodeID := range nodeIDs {
@@ -18,7 +19,7 @@ func (c *testCluster) stallLinks(stallCount int, nodeIDs ...uint64) {
 		setDelay(200 * time.Millisecond / time.Duration(min(len(nodeIDs), 2)))
 		time.Sleep(100 * time.Millisecond)
 		setDelay(0)
-		time.Sleep(800 * time.Millisecond)
+		time.Sleep(1600 * time.Millisecond)
 	}
 }
 
@@ -35,7 +36,7 @@ func TestLeaderWithRecurringStallsHandsOverAndRefusesUntilTheyEnd(t *testing.T) 
 	runClusterTest(t, 5, 81, nil, func(t *testing.T, c *testCluster) {
 		leader, _ := c.findRoles()
 		time.Sleep(time.Second)
-		c.stallLinks(10, leader)
+		c.stallLinks(8, leader)
 		c.expectRefusingNodes(leader)
 		if successor, _ := c.findRoles(); successor == leader {
 			t.Errorf("node %d still leads", leader)
