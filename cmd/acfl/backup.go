@@ -75,8 +75,17 @@ func requireFileOrFlag(name string, dependentNames ...string) cobra.PositionalAr
 		if len(arguments) != expectedCount {
 			return fmt.Errorf("expected %d arguments, got %q; usage: %s", expectedCount, arguments, command.UseLine())
 		}
+		if expectedCount == 1 && isDestination(arguments[0]) {
+			return fmt.Errorf("FILE is %q, expected a file; for a directory or a bucket, use --%s DESTINATION", arguments[0], name)
+		}
 		return nil
 	}
+}
+
+// isDestination reports whether path is a URL or an existing directory.
+func isDestination(path string) bool {
+	info, err := os.Stat(path)
+	return isURL(path) || path != standardStreamPath && err == nil && info.IsDir()
 }
 
 // getTaskName returns the name of the selected task.

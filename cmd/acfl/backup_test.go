@@ -39,6 +39,10 @@ func TestDestinationKeepsAndRestoresAllTasks(t *testing.T) {
 	source.createTask()
 	source.requireFailure("forbidden", append([]any{"groups"}, role...)...)
 	source.requireFailure("--all-tasks requires --to", "backup", destination, "--all-tasks")
+	for _, path := range []string{"s3://bucket/acfl", t.TempDir()} {
+		source.requireFailure("use --to DESTINATION", "backup", path)
+		source.requireFailure("use --from DESTINATION", "restore", path)
+	}
 	source.requireFailure("--keep is 0", "backup", "--to", destination, "--keep", 0)
 	source.requireFailure("holds no backup", "restore", "--from", destination)
 	require.True(t, math.IsInf(source.getBackupAgeSeconds(), 1), "a task without a backup has a finite age")

@@ -34,6 +34,10 @@ The manifest records what was published: keep one directory for each task, and c
 		if *interval <= 0 || *retention < 0 {
 			return publish.Result{}, fmt.Errorf("--interval is %v and --retention %v, expected positive durations", *interval, *retention)
 		}
+		if isURL(call.arguments[0]) {
+			return publish.Result{}, fmt.Errorf("DIRECTORY is %q, expected a local path; publish there and copy the files, the manifest last",
+				call.arguments[0])
+		}
 		publisher, err := publish.Open(call.admin, publish.Options{Directory: call.arguments[0], Encoding: api.Encoding(*encoding), Retention: *retention})
 		if err != nil {
 			return publish.Result{}, err

@@ -44,6 +44,7 @@ func TestPublishedModelsReachDeviceWithoutToken(t *testing.T) {
 	}
 	c.requireFailure(`no task "default"`, "model", "publish", directory)
 	c.requireFailure("expected f32, f16, bf16 or i8", "model", "publish", directory, "--encoding", "packed")
+	c.requireFailure("expected a local path", "model", "publish", "s3://bucket/models")
 	c.createTask()
 	c.requireOutput("An operator set", "settings", "set", "grouping.min_publication_clients=6")
 	contributeUpdates(0, 4)

@@ -7,12 +7,18 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/acfl/acfl/internal/base/atomicfile"
 )
 
 // standardStreamPath is the FILE argument that selects standard input or standard output.
 const standardStreamPath = "-"
+
+// isURL reports whether path has a scheme. The file system would treat "s3://bucket" as a relative path.
+func isURL(path string) bool {
+	return strings.Contains(path, "://")
+}
 
 // writeFile replaces the file at path atomically. If path selects standard output, the command's result goes to standard error.
 func (call operatorCall) writeFile(path string, write func(io.Writer) error) error {
