@@ -33,16 +33,19 @@ def test_reentrant_checkpoint_keeps_signature(cluster):
     assert_parallel_signatures(cluster.get_reference(), plain, CheckpointingClient())
 
 
-@pytest.mark.xfail(
-    "has_torch_function" not in torch.autograd.backward.__code__.co_names,
-    reason="this PyTorch, as 2.10, does not show torch.autograd.backward to a TorchFunctionMode",
-    raises=AssertionError,
-    strict=True,
+@pytest.mark.parametrize(
+    "run_backward",
+    [
+        lambda loss: torch.autograd.backward(loss),
+        torch.autograd.backward,
+        lambda loss: torch.autograd.backward([loss], [torch.ones_like(loss)]),
+    ],
+    ids=["attribute", "imported_name", "explicit_gradient"],
 )
-def test_autograd_backward_keeps_signature(cluster):
+def test_autograd_backward_keeps_signature(cluster, run_backward):
     class AutogradClient(ConfigurableClient):
         def take_step(self, optimizer, loss):
-            torch.autograd.backward(loss)
+            run_backward(loss)
             optimizer.step()
 
     plain = ConfigurableClient()

@@ -13,6 +13,7 @@ from torch.overrides import TorchFunctionMode
 from acfl._encoding import Parameters
 from acfl._parameters import copy_parameters
 from acfl._safetensors import Array
+from acfl._torch_backward import intercept_backward
 from acfl._torch_losses import LOSS_SCALES, is_reentrant_checkpoint, traverse_graph
 from acfl._torch_steps import observe_steps
 
@@ -34,6 +35,7 @@ def record_log_loss_gradient(
     for loss_scale in LOSS_SCALES:
         with ExitStack() as stack:
             recorder = _Recorder(marked, names, loss_scale, stack)
+            stack.enter_context(intercept_backward(recorder.record_losses))
             with observe_steps("after", recorder.restore_weights), recorder:
                 train(marked)
         sums = recorder.gradient_sums
@@ -69,14 +71,14 @@ class _Recorder(TorchFunctionMode):
         if torch.is_grad_enabled() and not self._was_autograd_enabled:
             self.restore_weights()
         self._was_autograd_enabled = torch.is_grad_enabled()
-        if func is torch.Tensor.backward or func is torch.autograd.backward:
-            losses = _list_tensors(args[0])
-            self.loss_sum += sum(loss.sum().item() for loss in losses)
-            self._register_weights(losses)
-            with torch.enable_grad():
-                scaled = [loss * self._loss_scale for loss in losses]
-            args = (scaled[0] if func is torch.Tensor.backward else scaled, *args[1:])
         return func(*args, **(kwargs or {}))
+
+    def record_losses(self, outputs: Any) -> float:
+        """Prepare a backward pass from outputs, and return the factor for their gradients."""
+        losses = _list_tensors(outputs)
+        self.loss_sum += sum(loss.sum().item() for loss in losses)
+        self._register_weights(losses)
+        return self._loss_scale
 
     def restore_weights(self, *_: object) -> None:
         for weight, initial in self._initial_values.items():
