@@ -36,6 +36,9 @@ type phoneResult struct {
 	loss   float64
 }
 
+// scripts/install-python-environment creates exportPythonExecutable, which has the ONNX packages.
+const exportPythonExecutable = "../../.tools/python-export/bin/python"
+
 // graphExample is the output of examples/export_graph.py, and the programs that train it.
 type graphExample struct {
 	executable, directory string
@@ -44,7 +47,7 @@ type graphExample struct {
 
 func buildGraphExample(t *testing.T) *graphExample {
 	prefix := require.Value(filepath.Abs(onnxRuntimePrefix))
-	for _, path := range []string{pythonExecutable, prefix} {
+	for _, path := range []string{exportPythonExecutable, prefix} {
 		if _, err := os.Stat(path); err != nil {
 			t.Skip(err)
 		}
@@ -59,17 +62,17 @@ func buildGraphExample(t *testing.T) *graphExample {
 		options = append(options, "-fno-sanitize=all")
 	}
 	e.commands = map[string][]string{
-		"torch": {pythonExecutable, "driver/train_module.py"},
+		"torch": {exportPythonExecutable, "driver/train_module.py"},
 		"java":  append(javatest.BuildCommand(t, "../..", "../java/example/*.java", ""), "TrainGraph"),
 		"c":     {ctest.BuildProgram(t, ctest.BuildLibrary(t, "../.."), "../c/example/train_graph.c", options...)},
 	}
-	runProgram(t, pythonExecutable, "../../examples/export_graph.py", e.directory)
+	runProgram(t, exportPythonExecutable, "../../examples/export_graph.py", e.directory)
 	return e
 }
 
 func runProgram(t *testing.T, arguments ...string) string {
 	process := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
-	pythonDirectory := require.Value(filepath.Abs(filepath.Dir(pythonExecutable)))
+	pythonDirectory := require.Value(filepath.Abs(filepath.Dir(exportPythonExecutable)))
 	process.Env = []string{
 		"PATH=" + pythonDirectory, "PYTHONPATH=../../examples:" + pythonSourceDirectory, "OPENBLAS_NUM_THREADS=1",
 		"LSAN_OPTIONS=suppressions=driver/c/leak_suppressions.txt:print_suppressions=0",

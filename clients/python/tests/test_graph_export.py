@@ -1,7 +1,6 @@
 """A GraphLearner on an exported graph computes what TorchLearner does on the module."""
 
 import numpy as np
-import onnx
 import pytest
 import torch
 from torch import nn
@@ -128,6 +127,9 @@ def test_example_with_zero_loss_is_counted_but_padding_is_not(lora_graph):
 
 
 def test_graph_is_valid_onnx_without_source_paths(lora_graph):
+    # test_external_tensors.py imports this module in an environment without onnx.
+    import onnx
+
     onnx.checker.check_model(lora_graph)
     assert b".py" not in lora_graph
 
@@ -160,6 +162,16 @@ def test_malformed_batch_is_refused(lora_graph, batch, message):
 def test_export_names_the_cause_of_a_failure(loss_function, message):
     with pytest.raises(ValueError, match=message):
         export_graph(nn.Linear(2, 1), loss_function, torch.randn(3, 2))
+
+
+@pytest.mark.parametrize("error_type", [AttributeError, torch.onnx.OnnxExporterError])
+def test_export_names_the_versions_of_a_broken_exporter(monkeypatch, error_type):
+    def raise_error(*_, **__):
+        raise error_type("module 'onnx_ir' has no attribute 'schemas'")
+
+    monkeypatch.setattr(torch.onnx, "export", raise_error)
+    with pytest.raises(ImportError, match=r"PyTorch \d.* onnxscript \d.* onnx-ir \d"):
+        export_graph(nn.Linear(2, 1), lambda module, batch: module(batch), torch.randn(3, 2))
 
 
 def test_export_refuses_running_statistics():

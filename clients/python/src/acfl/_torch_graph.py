@@ -51,6 +51,7 @@ def export_graph(
 
     Raises:
         ValueError: An operator cannot be exported, or the graph's results differ from PyTorch's.
+        ImportError: onnxscript or onnx-ir is missing, or does not work with this PyTorch.
     """
     from acfl._onnx_assembly import assemble_graph
     from acfl._torch_onnx import convert_function

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 import onnx_ir as ir
+import onnxscript
 import torch
 from torch._subclasses.fake_tensor import FakeTensorMode
 from torch.fx.experimental.proxy_tensor import make_fx
@@ -38,24 +39,38 @@ def convert_function(function: Callable[[Tensors], Tensors], inputs: Tensors) ->
     try:
         traced = _trace_operators(call_function, inputs)
         program = torch.export.export(traced, tuple(inputs.values()), dynamic_shapes=tuple(shapes))
-        result: Any = torch.onnx.export(
-            program,
-            input_names=list(inputs),
-            output_names=output_names,
-            opset_version=_OPSET_VERSION,
-            verbose=False,
-        )
     except GuardOnDataDependentSymNode as error:
         raise ValueError(
             f"{_locate_error(error)} depends on the values of a tensor, which a graph cannot "
             "branch on; use torch.where, or pass is_causal to a transformer"
         ) from error
-    except torch.onnx.OnnxExporterError as error:
+    try:
+        return _convert_program(program, input_names=list(inputs), output_names=output_names)
+    except Exception as error:
+        _check_exporter()
+        if not isinstance(error, torch.onnx.OnnxExporterError):
+            raise
         match = re.search(r"call_function\[target=(?:torch\.ops\.)?([^\]]+)", str(error))
         subject = f"the operator {match[1]}" if match else "an operator"
         raise ValueError(f"{subject} cannot be exported to ONNX; replace its layer") from error
+
+
+def _convert_program(program: torch.export.ExportedProgram, **options: Any) -> ir.Model:
+    result: Any = torch.onnx.export(program, opset_version=_OPSET_VERSION, verbose=False, **options)
     model: ir.Model = result.model
     return model
+
+
+def _check_exporter() -> None:
+    """Raise ImportError if PyTorch's exporter fails on any model. It declares no dependencies."""
+    try:
+        _convert_program(torch.export.export(torch.nn.ReLU(), (torch.zeros(1),)))
+    except Exception as error:
+        raise ImportError(
+            f"the ONNX exporter of PyTorch {torch.__version__} does not work with onnxscript "
+            f"{onnxscript.__version__} and onnx-ir {ir.__version__}; upgrade both packages, "
+            "or export with PyTorch 2.10"
+        ) from error
 
 
 def _locate_error(error: Exception) -> str:
