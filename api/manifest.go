@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -34,8 +35,16 @@ type Manifest struct {
 	// Locales maps lowercase language tags, and "" for any other, to IDs of Groups, best first.
 	Locales     map[string][]uint64 `json:"locales"`
 	Withdrawals []Withdrawal        `json:"withdrawals"`
-	// LatestVersions has the highest published version of every group, also of one that is gone. Only a publisher reads it.
+
+	// Only a publisher reads the remaining fields.
+
+	// LatestVersions has the highest published version of every group, also of one that is gone.
+	// It has 0 for a group of which only another group has published an entry.
 	LatestVersions map[uint64]uint64 `json:"latest_versions"`
+	// AwaitedGroups have lost their published model by a rollback or a restore, and have no replacement yet.
+	AwaitedGroups []uint64 `json:"awaited_groups,omitempty"`
+	// ReplacedVersion is the highest GroupList.ReplacedVersion that Withdrawals covers.
+	ReplacedVersion uint64 `json:"replaced_version,omitempty"`
 }
 
 // PublishedGroup is the latest published model of a group.
@@ -46,9 +55,23 @@ type PublishedGroup struct {
 	// Entry is the Head.Entry of the model.
 	Entry string `json:"entry"`
 	Model File   `json:"model"`
+	// EndedVersion is the task's version at which a publisher first found the group merged or retired, or 0.
+	EndedVersion uint64 `json:"ended_version,omitempty"`
 }
 
-// Withdrawal holds the entries that a rollback has withdrawn: in bytewise order, those above After, up to and including Last.
+// FormatEntry returns the Head.Entry of a model that group released. The bytewise order of a group's entries is that of their releases.
+func FormatEntry(group, version uint64, index uint32) string {
+	return fmt.Sprintf("%d.%016x.%08x", group, version, index)
+}
+
+// GetEntryGroup returns the first argument of FormatEntry, or 0 for other text.
+func GetEntryGroup(entry string) uint64 {
+	prefix, _, _ := strings.Cut(entry, ".")
+	group, _ := strconv.ParseUint(prefix, 10, 64)
+	return group
+}
+
+// Withdrawal holds the entries that a rollback or a restore has withdrawn: in bytewise order, those above After, up to and including Last.
 type Withdrawal struct {
 	After string `json:"after"`
 	Last  string `json:"last"`

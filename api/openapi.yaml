@@ -865,6 +865,7 @@ components:
         groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
         spare_seed_count: {type: integer}
         withdrawals: {type: array, items: {$ref: "#/components/schemas/Withdrawal"}}
+        replaced_version: {type: integer, description: A restore over the live task has withdrawn every entry of an earlier version}
     Withdrawal:
       type: object
       description: A rollback has withdrawn the entries of a Head that sort bytewise above `after`, up to and including `last`

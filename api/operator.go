@@ -12,6 +12,8 @@ type GroupList struct {
 	SpareSeedCount int     `json:"spare_seed_count"`
 	// Withdrawals are those of the latest rollbacks.
 	Withdrawals []Withdrawal `json:"withdrawals,omitempty"`
+	// ReplacedVersion is the version at which a backup last replaced the live task, which withdrew every earlier entry, or 0.
+	ReplacedVersion uint64 `json:"replaced_version,omitempty"`
 }
 
 // Group describes a live seed that serves clients.

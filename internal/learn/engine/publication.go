@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/acfl/acfl/api"
@@ -60,7 +59,6 @@ func (s *State) listWithdrawals() (withdrawals []api.Withdrawal) {
 	return withdrawals
 }
 
-// formatSortableEntry returns a text whose bytewise order is that of the IDs of one group.
 func formatSortableEntry(id registry.ID) string {
-	return fmt.Sprintf("%d.%016x.%08x", id.Group, id.Version, id.Index)
+	return api.FormatEntry(id.Group, id.Version, id.Index)
 }

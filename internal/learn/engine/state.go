@@ -108,7 +108,10 @@ func (g *Group) clone() *Group {
 
 // ListGroups describes the live groups. The driver counts the applied updates.
 func (s *State) ListGroups(getAppliedCount func(group uint64) uint64) api.GroupList {
-	list := api.GroupList{Version: s.Version, SpareSeedCount: len(s.Pool.ListSeeds()) - len(s.Groups), Withdrawals: s.listWithdrawals()}
+	list := api.GroupList{
+		Version: s.Version, SpareSeedCount: len(s.Pool.ListSeeds()) - len(s.Groups),
+		Withdrawals: s.listWithdrawals(), ReplacedVersion: s.ReplacedVersion,
+	}
 	for _, seed := range s.Pool.ListGroups() {
 		group := s.Groups[seed.ID]
 		checkpoints := make([]api.Checkpoint, len(group.Checkpoints))

@@ -84,6 +84,9 @@ func describeEvent(event api.Event, getLabel func(group uint64) api.GroupLabel) 
 		if evidence.SeparatedGroup != 0 {
 			action += fmt.Sprintf(" for the former clients of group %s", getLabel(evidence.SeparatedGroup))
 		}
+		if evidence.Cause == api.EventRestore {
+			return fmt.Sprintf("The restore returned group %s as group %s.", getLabel(evidence.RestoredGroup), child)
+		}
 		if evidence.RestoredGroup != 0 {
 			return fmt.Sprintf("The rollback of group %s restored group %s as group %s, pinned.", group, getLabel(evidence.RestoredGroup), child)
 		}

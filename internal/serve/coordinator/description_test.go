@@ -60,6 +60,7 @@ func TestOperatorEventsStateTheirEffect(t *testing.T) {
 	}{
 		{api.EventSplit, `{"benefit":0.2,"threshold":1}`, "An operator split group r1.4 from group 1 (Scots)."},
 		{api.EventSplit, `{"separated_group":2}`, "An operator split group r1.4 from group 1 (Scots) for the former clients of group 2."},
+		{api.EventSplit, `{"restored_group":2,"cause":"restore"}`, "The restore returned group 2 as group r1.4."},
 		{api.EventSplit, `{"restored_group":2}`, "The rollback of group 1 (Scots) restored group 2 as group r1.4, pinned."},
 		{api.EventRollback, `{"checkpoint_version":1886793201287170}`, "An operator rolled group 1 (Scots) back to its model of version 1886793201287170."},
 		{api.EventRollback, `{"checkpoint_version":5,"entry":"0"}`, "An operator rolled group 1 (Scots) back to its model of version 5, which is the initial model."},

@@ -107,6 +107,16 @@ func TestReplaceRestoresGroupsAndKeepsClientsAndEvents(t *testing.T) {
 	})
 }
 
+func TestReplaceDoesNotRestartAnEndedAudit(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.releaseSixUpdates(0)
+		backup := c.writeBackupBytes()
+		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"audit":false}`)})
+		c.replaceTask(backup, 0)
+		require.True(c, !require.Value(c.getCoordinator(2).GetSettings(c.ctx)).Audit, "the task has working models again")
+	})
+}
+
 func TestReplaceIsUndoneByALaterBackupWhoseCheckpointsWork(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		group := c.releaseSixUpdates(0)

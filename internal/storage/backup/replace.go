@@ -204,6 +204,12 @@ func (r *replacement) completeCommand(ctx context.Context, command *ledgerpb.Rep
 			command.Catalog.NextSeedId++
 		}
 	}
+	// The end of an audit is final.
+	if !slices.ContainsFunc(live.Seeds, func(seed *ledgerpb.Seed) bool { return len(seed.WorkingModel) > 0 }) {
+		editor := engine.NewEditor(r.state)
+		editor.EndAudit()
+		r.state = editor.GetState()
+	}
 	state, err := r.state.Renumber(newIDs, command.Catalog.Version, catalog.ConvertToSeconds(command.Catalog.TaskTimeMilliseconds))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -251,7 +257,7 @@ func (r *replacement) listGroupChanges(ctx context.Context, view *ledger.View, s
 		if id != seed.ID {
 			parts = append(parts, &ledgerpb.Event{
 				Type: string(api.EventSplit), Group: cmp.Or(view.ResolveGroup(seed.ID), liveGroups[0]).Id, Child: id,
-				Evidence: fmt.Appendf(nil, `{"restored_group":%d}`, seed.ID),
+				Evidence: fmt.Appendf(nil, `{"restored_group":%d,"cause":"restore"}`, seed.ID),
 			})
 		}
 		if name := r.renames[seed.ID].GetName(); name != view.GetLabel(id).Name {

@@ -7,10 +7,10 @@
 //   - A group's model holds updates of min_publication_clients distinct clients that the group applied after it released
 //     all its previously published models. A private task is exempt, and so is the replacement of a withdrawn model.
 //   - No manifest has a withdrawn model, or forgets a withdrawal.
+//   - After a pass without errors, each group whose model was withdrawn has a replacement, unless it serves the initial model.
 package publish
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,6 +84,7 @@ type Result struct {
 type pass struct {
 	*Publisher
 	task           api.Task
+	version        uint64
 	live           []api.Group
 	previous, next api.Manifest
 	result         Result
@@ -108,6 +109,9 @@ func (p *Publisher) runPass(ctx context.Context, replacesModels bool) (Result, e
 	if err := s.beginManifest(ctx); err != nil {
 		return Result{}, err
 	}
+	if err := s.findSuccessors(ctx); err != nil {
+		return Result{}, err
+	}
 	var groupErrors []error
 	for _, group := range s.live {
 		if err := s.publishGroup(ctx, group, replacesModels); err != nil {
@@ -117,9 +121,7 @@ func (p *Publisher) runPass(ctx context.Context, replacesModels bool) (Result, e
 			}
 		}
 	}
-	if err := s.followSuccessors(ctx); err != nil {
-		return Result{}, err
-	}
+	s.dropEndedGroups()
 	if err := s.commitManifest(ctx, replacesModels); err != nil {
 		return Result{}, err
 	}
@@ -149,11 +151,11 @@ func (s *pass) beginManifest(ctx context.Context) (err error) {
 			return fmt.Errorf("%s has a model of version %d, but the task is at %d; %w", s.options.Directory, version, list.Version, ErrOtherTask)
 		}
 	}
-	s.live, s.next = list.Groups, api.Manifest{
+	s.version, s.live, s.next = list.Version, list.Groups, api.Manifest{
 		FormatVersion: api.ManifestFormatVersion, TaskID: s.task.TaskID, Sequence: s.previous.Sequence, Tensors: s.task.Tensors,
 		Initial: s.previous.Initial, Frozen: s.previous.Frozen, Groups: append([]api.PublishedGroup{}, s.previous.Groups...),
 		Locales: s.previous.Locales, Withdrawals: append([]api.Withdrawal{}, s.previous.Withdrawals...),
-		LatestVersions: map[uint64]uint64{},
+		LatestVersions: map[uint64]uint64{}, ReplacedVersion: max(s.previous.ReplacedVersion, list.ReplacedVersion),
 	}
 	maps.Copy(s.next.LatestVersions, s.previous.LatestVersions)
 	// The cluster forgets old rollbacks, and in a restore those since the backup.
@@ -162,8 +164,31 @@ func (s *pass) beginManifest(ctx context.Context) (err error) {
 			s.next.Withdrawals = append(s.next.Withdrawals, withdrawal)
 		}
 	}
+	if list.ReplacedVersion > s.previous.ReplacedVersion {
+		for _, id := range slices.Sorted(maps.Keys(s.next.LatestVersions)) {
+			// The entries of that version start at index 1.
+			withdrawal := api.Withdrawal{After: api.FormatEntry(id, 0, 0), Last: api.FormatEntry(id, list.ReplacedVersion, 0)}
+			s.next.Withdrawals = append(s.next.Withdrawals, withdrawal)
+		}
+	}
+	for _, id := range s.previous.AwaitedGroups {
+		s.awaitGroup(id)
+	}
+	for _, group := range s.previous.Groups {
+		if s.isWithdrawn(group.Entry) {
+			s.awaitGroup(group.ID)
+		}
+	}
 	s.next.Groups = slices.DeleteFunc(s.next.Groups, func(group api.PublishedGroup) bool { return s.isWithdrawn(group.Entry) })
 	return s.publishTaskFiles(ctx)
+}
+
+// awaitGroup exempts the next model of the group id from the privacy rule, if that is live and serves a model of its own now.
+func (s *pass) awaitGroup(id uint64) {
+	hasModel := slices.ContainsFunc(s.live, func(group api.Group) bool { return group.ID == id && group.Head.Entry != "" })
+	if hasModel && !slices.Contains(s.next.AwaitedGroups, id) {
+		s.next.AwaitedGroups = append(s.next.AwaitedGroups, id)
+	}
 }
 
 func (s *pass) isWithdrawn(entry string) bool { return api.IsWithdrawn(entry, s.next.Withdrawals) }
@@ -213,10 +238,10 @@ func (s *pass) encodeInitialModel(ctx context.Context) ([]byte, error) {
 
 // mayPublish is the privacy rule for head, the served model of the group id.
 func (s *pass) mayPublish(id uint64, head api.Head) bool {
-	switch published := s.previous.FindGroup(id); {
+	switch {
 	case head.Entry == "" || s.isWithdrawn(head.Entry):
 		return false
-	case published != nil && s.isWithdrawn(published.Entry):
+	case slices.Contains(s.next.AwaitedGroups, id):
 		return true
 	case s.task.Privacy != nil:
 		return head.Version > s.previous.LatestVersions[id]
@@ -246,32 +271,10 @@ func (s *pass) publishGroup(ctx context.Context, group api.Group, replacesModels
 	s.next.Groups = slices.DeleteFunc(s.next.Groups, func(other api.PublishedGroup) bool { return other.ID == group.ID })
 	s.next.Groups = append(s.next.Groups, api.PublishedGroup{ID: group.ID, Version: model.Head.Version, Entry: model.Head.Entry, Model: file})
 	s.next.LatestVersions[group.ID] = max(s.next.LatestVersions[group.ID], model.Head.Version)
+	// The child of a split can serve an entry of its parent, which a restore must withdraw too.
+	s.next.LatestVersions[api.GetEntryGroup(model.Head.Entry)] += 0
+	s.next.AwaitedGroups = slices.DeleteFunc(s.next.AwaitedGroups, func(id uint64) bool { return id == group.ID })
 	s.result.UpdatedGroups = append(s.result.UpdatedGroups, group.ID)
-	return nil
-}
-
-// followSuccessors keeps the model of a group that is gone until its successor has a later one, which can have learned
-// from the same clients. It drops a group that a restore has discarded.
-func (s *pass) followSuccessors(ctx context.Context) error {
-	s.next.Successors = map[uint64]uint64{}
-	for id := range s.next.LatestVersions {
-		if s.isLive(id) {
-			continue
-		}
-		successor, err := s.findSuccessor(ctx, id)
-		if err != nil {
-			return err
-		}
-		if successor != 0 {
-			s.next.Successors[id] = successor
-		}
-	}
-	published := api.Manifest{Groups: slices.Clone(s.next.Groups)}
-	s.next.Groups = slices.DeleteFunc(s.next.Groups, func(group api.PublishedGroup) bool {
-		successor := s.next.Successors[group.ID]
-		return !s.isLive(group.ID) && (successor == 0 || cmp.Or(published.FindGroup(successor), &group).Version > group.Version)
-	})
-	slices.SortFunc(s.next.Groups, func(a, b api.PublishedGroup) int { return cmp.Compare(a.ID, b.ID) })
 	return nil
 }
 
@@ -279,21 +282,11 @@ func (s *pass) isLive(id uint64) bool {
 	return slices.ContainsFunc(s.live, func(group api.Group) bool { return group.ID == id })
 }
 
-// findSuccessor returns the group that has the clients of the group id, which is gone, or 0 if the cluster does not know id.
-func (s *pass) findSuccessor(ctx context.Context, id uint64) (uint64, error) {
-	// While the group is still published, it follows a rollback of its merge.
-	if known := s.previous.Successors[id]; s.isLive(known) && s.next.FindGroup(id) == nil {
-		return known, nil
-	}
-	history, err := s.source.GetGroupHistory(ctx, id)
-	if client.HasCode(err, api.CodeGroupNotFound) {
-		return 0, nil
-	}
-	return cmp.Or(history.RestoredAs.ID, history.Successor.ID), err
-}
-
 // commitManifest does not write a manifest that only reorders the locales' groups, unless updatesLocales is set.
 func (s *pass) commitManifest(ctx context.Context, updatesLocales bool) error {
+	if len(s.next.AwaitedGroups) == 0 {
+		s.next.AwaitedGroups = nil // As in a decoded manifest.
+	}
 	if updatesLocales || !reflect.DeepEqual(s.next, s.previous) {
 		s.next.Locales = rankLocales(&s.next, s.live, s.previous.Locales)
 	}

@@ -34,10 +34,13 @@ type fakeGroups struct {
 	heads       map[uint64][]api.Head
 	successors  map[uint64]uint64
 	withdrawals []api.Withdrawal
+	// returnedGroups has the new ID of each group whose merge was rolled back.
+	returnedGroups  map[uint64]uint64
+	replacedVersion uint64
 }
 
 func (g fakeGroups) clone() fakeGroups {
-	return fakeGroups{maps.Clone(g.heads), maps.Clone(g.successors), slices.Clone(g.withdrawals)}
+	return fakeGroups{maps.Clone(g.heads), maps.Clone(g.successors), slices.Clone(g.withdrawals), g.returnedGroups, g.replacedVersion}
 }
 
 func newFakeSource() *fakeSource {
@@ -51,16 +54,30 @@ func (f *fakeSource) getHead(id uint64) api.Head { return f.heads[id][len(f.head
 
 func (f *fakeSource) releaseModel(id, contributionVersion uint64) {
 	f.version++
-	head := api.Head{Entry: fmt.Sprintf("%d.%04d", id, f.version), Version: f.version, ContributionVersion: contributionVersion}
+	head := api.Head{Entry: api.FormatEntry(id, f.version, 1), Version: f.version, ContributionVersion: contributionVersion}
 	f.heads[id] = append(slices.Clip(f.heads[id]), head)
 }
 
 func (f *fakeSource) rollBack(id uint64, index int) {
 	f.version++
 	restored := f.heads[id][index]
-	f.withdrawals = append(f.withdrawals, api.Withdrawal{After: fmt.Sprintf("%d.%04d", id, restored.Version), Last: fmt.Sprintf("%d.%04d", id, f.version)})
+	f.withdrawals = append(f.withdrawals, api.Withdrawal{After: api.FormatEntry(id, restored.Version, 1), Last: api.FormatEntry(id, f.version, 1)})
 	restored.ContributionVersion = 0
 	f.heads[id] = append(slices.Clone(f.heads[id][:index]), restored)
+}
+
+// replaceGroups is a restore over the live task, which keeps only the heads of backup.
+func (f *fakeSource) replaceGroups(backup fakeGroups) {
+	f.version++
+	f.fakeGroups = backup.clone()
+	f.withdrawals, f.replacedVersion = nil, f.version
+	for id := range f.heads {
+		head := f.getHead(id)
+		if head.Entry != "" {
+			head.Entry, head.Version = api.FormatEntry(id, f.version, 1), f.version
+		}
+		f.heads[id] = []api.Head{head}
+	}
 }
 
 func (f *fakeSource) mergeGroup(id, successor uint64) {
@@ -89,7 +106,7 @@ func (f *fakeSource) GetTask(context.Context) (api.Task, error) {
 
 func (f *fakeSource) ListGroups(context.Context) (api.GroupList, error) {
 	err := f.beginCall()
-	list := api.GroupList{Version: f.version, Withdrawals: f.withdrawals}
+	list := api.GroupList{Version: f.version, Withdrawals: f.withdrawals, ReplacedVersion: f.replacedVersion}
 	for _, id := range slices.Sorted(maps.Keys(f.heads)) {
 		list.Groups = append(list.Groups, api.Group{ID: id, Head: f.getHead(id), Locales: []api.LocaleShare{{Locale: "de-CH", Share: 1}}})
 	}
@@ -98,7 +115,7 @@ func (f *fakeSource) ListGroups(context.Context) (api.GroupList, error) {
 
 func (f *fakeSource) GetGroupHistory(_ context.Context, id uint64) (api.GroupHistory, error) {
 	if err := f.beginCall(); err != nil || f.successors[id] != 0 {
-		return api.GroupHistory{Successor: api.GroupLabel{ID: f.resolveGroup(id)}}, err
+		return api.GroupHistory{Successor: api.GroupLabel{ID: f.resolveGroup(id)}, RestoredAs: api.GroupLabel{ID: f.returnedGroups[id]}}, err
 	}
 	return api.GroupHistory{}, api.NewProblem(api.CodeGroupNotFound, "group %d never existed", id)
 }
@@ -152,7 +169,7 @@ type randomHistory struct {
 func (h *randomHistory) changeCluster() {
 	f := h.source
 	drawGroup := rapid.SampledFrom(slices.Sorted(maps.Keys(f.heads)))
-	switch id := drawGroup.Draw(h.T, "group"); rapid.IntRange(0, 9).Draw(h.T, "change") {
+	switch id := drawGroup.Draw(h.T, "group"); rapid.IntRange(0, 10).Draw(h.T, "change") {
 	case 5:
 		f.rollBack(id, rapid.IntRange(0, len(f.heads[id])-1).Draw(h.T, "checkpoint"))
 	case 6:
@@ -166,6 +183,8 @@ func (h *randomHistory) changeCluster() {
 		h.backups = append(h.backups, f.clone())
 	case 9:
 		f.fakeGroups = rapid.SampledFrom(h.backups).Draw(h.T, "backup").clone()
+	case 10:
+		f.replaceGroups(rapid.SampledFrom(h.backups).Draw(h.T, "backup"))
 	default:
 		f.releaseModel(id, f.version+1-min(f.version+1, rapid.Uint64Range(0, 4).Draw(h.T, "lag")))
 	}
@@ -214,16 +233,38 @@ func (h *randomHistory) checkManifest(manifest api.Manifest) {
 	for _, group := range manifest.Groups {
 		require.True(h.T, !api.IsWithdrawn(group.Entry, manifest.Withdrawals), "entry %s is withdrawn", group.Entry)
 		require.True(h.T, slices.Contains(manifest.Locales["de"], group.ID), "group %d has no locale", group.ID)
-		if previous := last.FindGroup(group.ID); previous == nil || *previous != group && !api.IsWithdrawn(previous.Entry, manifest.Withdrawals) {
+		if previous := h.findLastModel(group.ID); previous == nil || previous.Model != group.Model && !api.IsWithdrawn(previous.Entry, manifest.Withdrawals) {
 			h.checkFurtherClients(group)
 		}
 	}
 	h.manifests = append(h.manifests, manifest)
 	for _, published := range h.manifests[1:] {
+		for _, group := range published.Groups {
+			require.True(h.T, group.Version >= manifest.ReplacedVersion || api.IsWithdrawn(group.Entry, manifest.Withdrawals) || h.isRestoredPast(group),
+				"entry %s has outlived the restore of version %d", group.Entry, manifest.ReplacedVersion)
+		}
 		for _, file := range published.ListFiles() {
 			require.True(h.T, api.DescribeFile(h.readFile(file)) == file, "the file %v has changed", file)
 		}
 	}
+}
+
+// isRestoredPast reports whether group was first published after the last replacement had been, as from an earlier backup in a new cluster.
+func (h *randomHistory) isRestoredPast(group api.PublishedGroup) bool {
+	index := slices.IndexFunc(h.manifests, func(manifest api.Manifest) bool {
+		return slices.ContainsFunc(manifest.Groups, func(other api.PublishedGroup) bool { return other.Entry == group.Entry })
+	})
+	return h.manifests[index].ReplacedVersion == h.manifests[len(h.manifests)-1].ReplacedVersion
+}
+
+// findLastModel returns nil if the group id was never published.
+func (h *randomHistory) findLastModel(id uint64) *api.PublishedGroup {
+	for _, manifest := range slices.Backward(h.manifests) {
+		if group := manifest.FindGroup(id); group != nil {
+			return group
+		}
+	}
+	return nil
 }
 
 func (h *randomHistory) readFile(file api.File) []byte {
@@ -257,7 +298,7 @@ func TestEveryPublishedModelHasFurtherClients(t *testing.T) {
 
 func listEntries(manifest api.Manifest) (entries []string) {
 	for _, group := range manifest.Groups {
-		entries = append(entries, group.Entry)
+		entries = append(entries, fmt.Sprintf("%d.%04d", api.GetEntryGroup(group.Entry), group.Version))
 	}
 	return entries
 }
@@ -295,6 +336,54 @@ func TestPublisherFollowsReleasesMergesRollbacksAndRestores(t *testing.T) {
 
 	source.task.Privacy = &api.PrivacyOptions{}
 	expectEntries(true, "1.0008", "2.0007")
+}
+
+func TestWithdrawnModelIsReplacedAfterAFailedExport(t *testing.T) {
+	for name, withdraw := range map[string]func(*fakeSource, fakeGroups){
+		"rollback": func(source *fakeSource, _ fakeGroups) { source.rollBack(1, 1) },
+		"restore":  (*fakeSource).replaceGroups,
+	} {
+		source, directory := newFakeSource(), t.TempDir()
+		source.releaseModel(1, 1)
+		backup := source.clone()
+		source.releaseModel(1, 2)
+		withdrawn := require.Value(runPublisher(source, directory, 0, true)).Groups[0].Entry
+		withdraw(source, backup)
+		callCount := 0
+		source.beforeCall = func() error {
+			if callCount++; callCount == 3 {
+				return errors.New("unavailable")
+			}
+			return nil
+		}
+		manifest, err := runPublisher(source, directory, 0, false)
+		require.True(t, err != nil && len(manifest.Groups) == 0 && api.IsWithdrawn(withdrawn, manifest.Withdrawals), "%s: %v, with %+v", name, err, manifest)
+		manifest = require.Value(runPublisher(source, directory, 0, false))
+		require.True(t, len(manifest.Groups) == 1 && manifest.Groups[0].Entry == source.getHead(1).Entry, "%s: the groups are %+v", name, manifest.Groups)
+	}
+}
+
+func TestMergedGroupKeepsAModelThroughTheMergeAndItsRollback(t *testing.T) {
+	source, directory := newFakeSource(), t.TempDir()
+	expectEntries := func(expected ...string) api.Manifest {
+		t.Helper()
+		manifest := require.Value(runPublisher(source, directory, 0, true))
+		require.True(t, slices.Equal(listEntries(manifest), expected), "the entries are %v, expected %v", listEntries(manifest), expected)
+		return manifest
+	}
+	source.releaseModel(2, 1)
+	source.releaseModel(1, 1)
+	expectEntries("1.0002", "2.0001")
+	merged := source.getHead(2)
+	source.mergeGroup(2, 1)
+	expectEntries("1.0002", "2.0001")
+	source.releaseModel(1, 3)
+	expectEntries("1.0003")
+
+	source.rollBack(1, 1)
+	merged.ContributionVersion = 0
+	source.heads[3], source.returnedGroups = []api.Head{merged}, map[uint64]uint64{2: 3}
+	require.True(t, expectEntries("1.0002", "2.0001").Successors[2] == 3, "group 2 is not redirected to its new ID")
 }
 
 func TestDirectoryOfAnotherTaskOrPublisherIsRefused(t *testing.T) {
