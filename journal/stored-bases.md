@@ -45,3 +45,8 @@ With 12 groups of 6.4 million, the aged case went from 67 to 38 MB/s, and the re
 The first guess was the lost bases, but only 18% of that run's phones held one.
 
 Not changed: `blob.fetch`, 79 MB/s on the machines. An owner's 20 groups have up to 2.7 GB of vectors for a cache of 2 GiB, and each release also reads the trunk and its relatives' candidates.
+
+## What was wrong at first
+
+Work that outlives its request had a rate limit, but no limit on its queue. One overloaded node with 340 groups collected 2,500 waiting encodings and reads, each of which kept a decoded catalog alive.
+It reached 1,867 MiB at a setting of 1,024. An encoding now waits at most 2 s for its turn if the client has a fallback, and otherwise 10 s.
