@@ -49,8 +49,8 @@ type cohort struct {
 	precision      matrix
 	// couplings[i] is the sum of client i's squared partial correlations.
 	couplings []float64
-	// errorFactors[i] is radii[i] / precision[i][i].
-	errorFactors []float64
+	// folds[i] is client i with its copies.
+	folds []fold
 	// interceptBasis is the unit vector proportional to 1 / radii.
 	interceptBasis []float64
 	// designEffect is the number of clients that are as much evidence as one independent client. It is 1 unless the
@@ -91,9 +91,9 @@ func newCohort(members []*member) *cohort {
 		values[row] += ridge
 	}
 	c.precision.invertInPlace(ridge)
-	c.errorFactors = make([]float64, size)
-	for index, radius := range c.radii {
-		c.errorFactors[index] = radius / float64(c.precision[index][index])
+	c.folds = make([]fold, size)
+	for index := range c.folds {
+		c.folds[index] = c.newFold(index)
 	}
 	c.designEffect = c.measureDesignEffect()
 	// Decoding and centering cost about as much as the clients of a quick test would add.
@@ -169,7 +169,7 @@ func applyRadiusFloor(squaredRadii []float64) float64 {
 }
 
 // measureDesignEffect also sets couplings. A client's affinity is its largest partial correlation with
-// another, relative to the largest that independent clients would have.
+// another that is not its copy, relative to the largest that independent clients would have.
 func (c *cohort) measureDesignEffect() float64 {
 	size := float64(len(c.members))
 	medianOfMaximum := distuv.UnitNormal.Quantile(math.Pow(0.5, 1/size))
@@ -178,10 +178,13 @@ func (c *cohort) measureDesignEffect() float64 {
 	for index := range scales {
 		scales[index] = float32(1 / math.Sqrt(float64(c.precision[index][index])))
 	}
+	distinctCount := 0.0
 	for index, row := range c.precision {
 		var sum, squareSum, largest float32
+		heldOut := c.folds[index].indexes
+		distinctCount += 1 / float64(len(heldOut))
 		for other, value := range row {
-			if correlation := -value * scales[index] * scales[other]; other != index {
+			if correlation := -value * scales[index] * scales[other]; !slices.Contains(heldOut, other) {
 				sum, squareSum, largest = sum+correlation, squareSum+correlation*correlation, max(largest, correlation)
 			}
 		}
@@ -191,5 +194,5 @@ func (c *cohort) measureDesignEffect() float64 {
 		affinities[index] = (float64(largest) - mean) / math.Sqrt(max(variance, minVariance)) / medianOfMaximum
 	}
 	excess := max(grouping.ComputeMedian(affinities)/maxIndependentAffinity, 1)
-	return min(math.Pow(excess, designEffectExponent), maxDesignEffect)
+	return min(size/distinctCount*math.Pow(excess, designEffectExponent), maxDesignEffect)
 }

@@ -100,7 +100,7 @@ func (p *partition) setLabel(index int, label float64) {
 func (p *partition) updateScores() {
 	var sums [2]struct{ count, weight, score, square float64 }
 	for index, label := range p.labels {
-		score := label - p.cohort.errorFactors[index]*float64(p.coefficients[index])
+		score := label - p.cohort.folds[index].computeError(p.coefficients)
 		// The other labels have also responded to this one. Removing half of that first-order feedback
 		// keeps a cut through noise from confirming itself; removing all of it loses faint dialects.
 		score -= min(p.sensitivity*p.cohort.couplings[index], 1) / 2 * (label - p.scores[index])
