@@ -13,8 +13,13 @@ A phone needs the backward pass without PyTorch, and its library should not pars
 | Padding | The graph applies `TorchLearner`'s rule: a batch with a zero loss runs again with constant parameters | Counting nonzero losses drops the examples that a model fits exactly |
 | ATen to ONNX | PyTorch's exporter, and six rewrites for operators that it lacks or converts badly | A converter of our own, which was not built. It would be a table of about 100 operators to maintain |
 
-The exporter's cost is its versions and its speed. Those of PyTorch 2.12 and 2.13 fail with onnx-ir 0.1.12, the newest that was available, so the development environment went from 2.13 to 2.10.
-That showed that 2.10 hides `torch.autograd.backward` from the Flower adapter. An export takes 7 to 56 s of CPU time, mostly for symbolic shapes.
+The exporter's cost is its versions and its speed. An export takes 7 to 56 s of CPU time, mostly for symbolic shapes.
+The exporter of PyTorch 2.13 needs `onnx_ir.schemas` (0.1.16) and onnxscript's `torch_2_11` module (0.6), and conda-forge had 0.1.12 and 0.5.6.
+Moving the whole suite to 2.10 left the current version untested, so only the export tests run there, in a second environment.
+As an experiment, 2.13 with both modules aliased to their predecessors passed all 17 tests of `test_graph_export.py`. That patches private modules, so the library does not do it.
+The versions that the `export` extra requires were read from those projects' release tags, and have not been run.
+
+PyTorch 2.10 does not show `torch.autograd.backward` to a `TorchFunctionMode`. Wrapping that function would miss a name that was imported earlier, so the Flower adapter now intercepts the autograd engine in every version.
 
 ## Speed
 
@@ -44,5 +49,31 @@ The 64 devices of `examples/export_graph.py` ran 20 rounds, on 10 new clusters f
 | South | 1.385 ± 0.007 | 1.376 ± 0.008 |
 | Island | 1.696 ± 0.014 | 1.697 ± 0.011 |
 
-Two single clusters can differ by more than 0.02. The first test gave the same text to one client of each kind, with 12 texts a dialect. After 5 rounds each dialect was still in three groups; the cause was not isolated.
-The test now has the example's devices, half of each kind, and compares the learners' signatures and trained weights directly.
+Two single clusters can differ by more than 0.02, also with one learner. With 12 more clusters for each, the largest difference among the dialects was:
+
+| Pairs of 22 clusters each | Above 0.02 | Median | Maximum |
+|---|---|---|---|
+| `TorchLearner` and itself | 97 of 231 | 0.018 | 0.055 |
+| `GraphLearner` and itself | 37 of 231 | 0.015 | 0.044 |
+| One of each | 193 of 484 | 0.018 | 0.059 |
+
+The means of `GraphLearner` were higher by 0.004 ± 0.002, 0.007 ± 0.002 and 0.000 ± 0.004 (standard errors), and in the 12 new clusters alone by 0.002 ± 0.003, 0.004 ± 0.003 and 0.000 ± 0.006.
+So a bias of about 0.005 is not excluded.
+
+## Clients with the same data
+
+The first group test gave each of 12 texts a dialect to one client of each kind, and the dialects ended in several groups. The learners were not the cause: two `GraphLearner` clients for each text failed too.
+The reviewer predicted each client's side from all other clients, its copy included, so any partition that kept copies together looked almost perfect. One dialect was split with a separation of 80.
+The design effect only widens the error of that separation, and cannot undo such a bias.
+
+Copies are now held out together, by the exact formula for a block of the precision matrix, and count once in the design effect. A cohort without copies has the same scores as before.
+
+| Clients for each text | Groups for 3 dialects after 10 to 12 rounds, before | After |
+|---|---|---|
+| 1 | 3, 3 | Not run |
+| 2, one of each kind | 6 | 3, 3 |
+| 2 with `GraphLearner` | 8 | 3 |
+| 3 with `GraphLearner` | Not run | 3 |
+
+Dropping the copies was rejected without a run, since a community of identical clients would shrink to one. For the same reason four or more copies are not held out together, and still cause false splits.
+Clients whose data only overlaps were not tested.

@@ -24,6 +24,7 @@ The perceptron sees only 256 examples, so the costs per parameter dominate: stor
 With PyTorch 2.10 and the same round, three later runs gave 1.07 to 1.09, 1.32 to 1.38, 1.08 to 1.17, 1.69 to 1.80 and 1.20 to 1.28, in the table's order, so the large LSTM misses too.
 A new profile of the perceptron's 1,140 ms is flat: writing the deployed model 97, encoding the update 85, decoding the offer 70, imports 48, reading the incumbent 47, the sketch 26.
 The target leaves 130 ms for all of them, less than the encoding and decoding alone take in NumPy. No change was made.
+On 2.13, SQLite took 95 ms of that round and its checksums 46, so even a free state file would leave a ratio of about 1.7 instead of 1.94 (one profiled run).
 
 ## Each change
 
