@@ -27,3 +27,32 @@ An independent tester (a model), who wrote none of the changes, compared the tes
 | Expected failures that became bounds: false reports, biased deltas, noisy data, tiny groups, overfitting, one topic for each client | Stated limits, not fixed | `TestUncheckedGroupsDoNotOverfit` has an excess of 0.057 against the former goal of 0.05 |
 
 Not checked in detail: the libraries' tests, the dashboard's, and the deleted routing tests one by one.
+
+## Second review
+
+Another independent tester (a model) read every test that was changed or deleted from 25 commits before 73fa097d on, the libraries' included.
+
+| Test or area | Verdict | Finding |
+|---|---|---|
+| `TestPersonalVocabulariesWithoutLossReportsDoNotFragmentCommunity` | No reason; **open bug** | It got another workload again, and passes. The original one gives 45 groups: `TestFewStrongPersonalTokensWithoutLossReportsDoNotFragmentCommunity` |
+| `TestFaintDialectIsSplitFromClientsWithManySparseFeatures` | No reason; **open bug** | Deleted, although its dialect still gets no group. It is back |
+| `test_autograd_backward_keeps_signature` | No reason; **open bug** | It was skipped on the only PyTorch that the tests use. Now an expected failure |
+| The checks that must have an observation | Weaker; repaired | Only the load after the last restore counted, so a late restore excused a whole run. Now the load between any two restores does |
+| `TestLoadedClusterSyncsOnceInEachFlushIntervalAndLightOneAtOnce` | No reason; passes | Its network jitter had been halved |
+| `TestDefaultsDeferNoRoundOfASmallLoop` | By design | Reversed: ten clients without a gain are now deferred after 100 to 180 rounds, not 500 |
+| The verifier's loss reports; `communities`, `releases` and `reads` across a restore | By design | The head has one loss. Without a restore the checks are unchanged |
+| Stored bases, the leader's rounds, the chart, lost receipts, the conformance suite, two former expected failures | As strict or stricter | |
+
+Planted bugs in the new code:
+
+| Code | Found by its tests | Afterwards |
+|---|---|---|
+| `restore --replace` | 3 of 5 | The fences for validated uploads and for erasures have tests now |
+| Pruning of backups | 2 of 3 | A run that was pruned meanwhile has a test now |
+| Stored bases | 1 of 2 | Missed: a base made of the candidate, which equals the head in those tests |
+| Limit on invitations | 1 of 3 | Missed: the bound on one sample, and a coordinator that ignores the limit (only its own package was run) |
+| Forwarded reads, stalls | 0 of 3 | Missed: both conditions for passing a forwarded read to Raft, and the refusal for stalls alone |
+| Hole punching, with its new crash test | 4 of 4 | |
+
+The review also found two wrong answers after a `restore --replace`. A status could show an earlier privacy window, which failed one private schedule in about 20.
+And a backup of another cluster could give the query of an earlier body a receipt for the restored sequence number.

@@ -21,4 +21,5 @@ A file is compacted once it is seven eighths empty, because a start reads holes 
 One run each, on a shared machine. With 71 held uploads of 0.8 MB a second, a node copied 2.9 of the 558 MB that it wrote.
 With 330 of 177 KB on 12 nodes none was copied, but punching cost 0.2 of a check-in's 13 ms: that disk is mounted with `discard`, so each hole waits for the device.
 
-The simulated disk of the fault tests has no holes, so they cover only compaction. `TestDeletionInAnyOrderErasesExactlyTheDeletedRecords` uses real files and restarts, but no power loss.
+The simulated disk of the fault tests has no holes, so they cover only compaction. `TestDeletionInAnyOrderErasesExactlyTheDeletedRecords` uses real files and restarts.
+`TestLiveRecordsSurvivePowerLossAtEveryStepOfHolePunching` takes a hole for an unsynced write of zeros. No real file system has lost power in a test.
