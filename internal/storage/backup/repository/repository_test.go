@@ -164,7 +164,9 @@ func TestOverlappingAndCrashingRunsNeverDamageAKeptBackup(t *testing.T) {
 			}
 			var runs sync.WaitGroup
 			for _, task := range tasks[:runCount] {
+				mutex.Lock()
 				process, remainingCount := store, random.IntN(120)
+				mutex.Unlock()
 				process.intercept = func(operation, _ string) error {
 					mutex.Lock()
 					delay := time.Duration(random.Int64N(int64(time.Second)))
