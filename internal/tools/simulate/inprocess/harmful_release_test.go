@@ -52,15 +52,16 @@ func (f *fleet) addImpostors(honest *fleetCommunity, deviceCount, evaluatorCount
 	return impostors
 }
 
-// The pin keeps the impostors in the group of every honest device. Their duplicate signatures would otherwise split it.
+// The pin keeps the impostors in the group of every honest device.
 func passBadCandidates(f *fleet, honest *fleetCommunity) {
 	require.Value(f.backend.Operate(f.t.Context(), api.Operation{Type: api.EventPin, Group: f.findGroup(honest)}))
 	f.runRounds(30, 1, f.addImpostors(honest, 12, 12))
 }
 
+// Half of the group's devices are impostors.
 // The offer's error oscillates between rounds, so after 40 of them the impostors continue until the offer is harmful.
 func sendBiasedDeltas(f *fleet, honest *fleetCommunity) {
-	harmfulError, impostors := f.measureError(honest)+minOfferErrorRise, f.addImpostors(honest, 8, 0)
+	harmfulError, impostors := f.measureError(honest)+minOfferErrorRise, f.addImpostors(honest, len(honest.devices), 0)
 	f.runRounds(40, 1, honest, impostors)
 	for extraCount := 0; extraCount < 40 && f.measureOfferError(honest) <= harmfulError; extraCount++ {
 		f.runRounds(1, 1, honest, impostors)
