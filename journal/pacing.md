@@ -79,3 +79,15 @@ These are CPU milliseconds of 12 nodes together for each request, less their idl
 
 A third run at 8,000 a second ended when the generator ran out of file descriptors.
 So the aim is met only on busy nodes and with a cached token. On a nearly idle node most of the cost is that of any request: waking a thread.
+
+## Small groups
+
+With 500 updates for every group, the tester's own group was never deferred. Further passes over the same clients add no evidence, so a group now needs 3 updates for each client, from 100 to 500.
+Ten clients that cannot gain train fewer than 180 of 500 rounds. These runs of the tenfold `languages-topical` have that rule.
+
+| Seed | Updates | Mean gap | Without pacing | Recovered, with and without |
+|---|---|---|---|---|
+| 2 | 153,741 | 0.0697 | 0.0626 | 15, 15 |
+| 3 | 160,851 | 0.0689 | 0.0655 | 15, 16 |
+
+With seed 3, Galician gets its group at the same hour and has a gap of 0.038 instead of 0.076, but does not count as recovered. The large languages lose about 0.01 each.
