@@ -48,3 +48,19 @@ Profiles of one or two nodes, one run each. The path is flat, and mostly the sta
 | A new token | 0.13 | None. Ed25519 is half of it |
 | HTTP, TLS records and the bodies of a small check-in | 0.5 | None. No part exceeds 0.08 |
 | A deferred check-in, on 12 nodes at 1,333 a second (`benchmarks/deferral`) | 1.46 | 0.71 without its ReadIndex, which `Acfl-Ask` permits. About half of the rest is waking an idle process |
+
+## With a larger generator
+
+Commit `edb9d378` ran three times on an AMD EPYC machine, with 2 cores for the nodes, 19 for the generator and 30,000 check-ins in flight, so the generator dropped none. There was no election.
+
+| Offered a second | Goodput | Of that at 1,300, % |
+|---|---|---|
+| 900 | 350 / 901 / 921 | |
+| 1,300 | 813 / 1,091 / 1,119 | |
+| 4,400 | 664 / 736 / 762 | 82 / 67 / 68 |
+| 11,000 | 773 / 770 / 704 | 95 / 71 / 63 |
+
+**That misses 85%, and by more than the earlier runs.** The loss is about the same at four and ten times, so the cost of each shed connection cannot be its main cause, which is unknown.
+So is that of the first run's 7,081 refusals at 900 a second. On another machine, half of the handshakes in the 10 s in which a burst ended were for clients that had left. Checking for a closed connection first is untried.
+
+A deferred check-in cost 0.45, 0.55 and 0.53 ms at `d4fd5668`, against an aim of 0.3. In a profile the token was 24%, `net/http` and TLS 17%, the scheduler 23%, and the handler 11%.

@@ -27,3 +27,5 @@ The p99 of each second was back under 40 ms after 4 s, for a lossy leader, a los
 Comparing the same statistic on both sides was wrong. When all nodes began to stall, each crossed the threshold before its peers' reports arrived, and all refused. Peers now report their second-longest delay, and a node compares its fifth.
 
 **Limit.** One lossy link between the leader and a follower leaves the p99 at 549 ms, since each end omits the other as its worst peer.
+
+Three runs of `edb9d378` had these p99, in ms: a starved leader 84 / 68 / 81, a lossy leader 23 / 20 / 30, a lossy follower 28 / 16 / 40, and a paused one 30 / 13 / 16. The manual has their medians.
