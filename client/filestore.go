@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,6 +35,7 @@ const (
 	reserveBytes    = 16 << 10
 	modelSuffix     = ".model"
 	temporarySuffix = ".tmp"
+	readChunkBytes  = 64 << 10
 )
 
 // stateFile is one JSON object: format_version, checksum, and the fields of State other than Deployed.
@@ -116,17 +118,39 @@ func (s FileStore) saveModelFile(model *DeployedModel) error {
 		"task_id": model.TaskID, "entry": model.Entry, "excess": strconv.FormatFloat(model.Excess, 'g', -1, 64),
 	}}
 	for _, name := range slices.Sorted(maps.Keys(model.Parameters)) {
-		builder.AddFloats(name, []int{len(model.Parameters[name])}, model.Parameters[name], tensor.F32)
+		values := model.Parameters[name]
+		builder.AddTensor(tensor.Tensor{Name: name, DType: tensor.F32, Shape: []int{len(values)}, Data: tensor.AliasFloats(values)})
 	}
-	content := builder.Encode()
-	content = binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))
-	if stored, err := os.ReadFile(path); err == nil && bytes.Equal(stored, content) {
+	parts, hash := builder.EncodeParts(), xxh3.New()
+	for _, part := range parts {
+		_, _ = hash.Write(part) // A hash returns no error.
+	}
+	if parts = append(parts, binary.LittleEndian.AppendUint64(nil, hash.Sum64())); hasContent(path, parts) {
 		return nil
 	}
 	return replaceFile(path, func(writer io.Writer) error {
-		_, err := writer.Write(content)
+		_, err := new(net.Buffers(parts)).WriteTo(writer)
 		return err
 	})
+}
+
+// hasContent reports whether the file at path is the concatenation of parts.
+func hasContent(path string, parts [][]byte) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	buffer := make([]byte, readChunkBytes)
+	for _, part := range parts {
+		for chunk := range slices.Chunk(part, len(buffer)) {
+			if length, _ := io.ReadFull(file, buffer[:len(chunk)]); !bytes.Equal(buffer[:length], chunk) {
+				return false
+			}
+		}
+	}
+	_, err = file.Read(buffer)
+	return errors.Is(err, io.EOF)
 }
 
 // loadModelFile returns nil if the file is absent or damaged. The next round then selects a model without it.
@@ -145,7 +169,7 @@ func (s FileStore) loadModelFile() (*DeployedModel, error) {
 	}
 	model := &DeployedModel{TaskID: file.Metadata["task_id"], Entry: file.Metadata["entry"], Parameters: Parameters{}}
 	for _, t := range file.Tensors {
-		model.Parameters[t.Name], _ = t.ConvertToFloats() // Every tensor is F32.
+		model.Parameters[t.Name], _ = tensor.ShareFloats(t.Data) // Every tensor is F32.
 	}
 	model.Excess, err = strconv.ParseFloat(file.Metadata["excess"], 64)
 	return model, err
