@@ -6,7 +6,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // lossCache evaluates equal models once.
@@ -14,12 +17,12 @@ type lossCache struct {
 	cluster *Cluster
 	// evaluate may be nil, which makes every loss NaN.
 	evaluate EvaluateFunc
-	models   []Parameters
-	losses   []float64
+	// losses has the result of hashParameters as its key, so that it retains no model.
+	losses map[xxh3.Uint128]float64
 }
 
 func (c *Cluster) newLossCache(evaluate EvaluateFunc) *lossCache {
-	return &lossCache{cluster: c, evaluate: evaluate}
+	return &lossCache{cluster: c, evaluate: evaluate, losses: map[xxh3.Uint128]float64{}}
 }
 
 // newLossCaches takes the functions Trainer.ComputeLoss and Trainer.Evaluate.
@@ -30,24 +33,32 @@ func (c *Cluster) newLossCaches(computeLoss, evaluate EvaluateFunc) (all, heldOu
 	return c.newLossCache(computeLoss), heldOut
 }
 
-// computeLoss retains parameters, which must never be modified.
+// hashParameters requires the trainable tensors of the task.
+func hashParameters(parameters Parameters) xxh3.Uint128 {
+	hash := xxh3.New()
+	for _, name := range slices.Sorted(maps.Keys(parameters)) {
+		_, _ = hash.Write(tensor.AliasFloats(parameters[name])) // A hash returns no error.
+	}
+	return hash.Sum128()
+}
+
 func (l *lossCache) computeLoss(source ModelSource, parameters Parameters) (float64, error) {
-	for index, evaluated := range l.models {
-		if maps.EqualFunc(evaluated, parameters, slices.Equal) {
-			return l.losses[index], nil
-		}
+	if l.evaluate == nil {
+		return math.NaN(), nil
+	}
+	key := hashParameters(parameters)
+	if loss, found := l.losses[key]; found {
+		return loss, nil
 	}
 	loss, err := l.computeUncachedLoss(source, parameters)
 	if err == nil {
-		l.models, l.losses = append(l.models, parameters), append(l.losses, loss)
+		l.losses[key] = loss
 	}
 	return loss, err
 }
 
+// computeUncachedLoss requires l.evaluate.
 func (l *lossCache) computeUncachedLoss(source ModelSource, parameters Parameters) (float64, error) {
-	if l.evaluate == nil {
-		return math.NaN(), nil
-	}
 	loss, err := l.evaluate(l.cluster.cloneUnlessShared(parameters))
 	if err != nil {
 		return 0, stepError{fmt.Errorf("evaluate the %s model: %w", source, err), api.FailureEvaluation}
