@@ -13,8 +13,8 @@ import (
 // baseModel is a model that packed downloads are relative to. It is immutable.
 type baseModel struct {
 	name string
-	// offsets are the differences of the packed tensors from the reference.
-	offsets Parameters
+	// offsets are the differences of the packed tensors from the reference, as views of the cache file's body.
+	offsets map[string]tensor.Floats
 }
 
 // decodePackedModel first downloads the model's base, unless this process has it.
@@ -54,19 +54,25 @@ func (c *Client) getBase(ctx context.Context, group uint64, name string) (*baseM
 			return candidate, nil
 		}
 	}
-	held, base := cmp.Or(cmp.Or(candidates...), &baseModel{}), &baseModel{name: name}
+	held := cmp.Or(cmp.Or(candidates...), &baseModel{})
+	var offsets Parameters
 	err := c.download(ctx, api.FormatModelURL(name, held.name), partialBody{}, func(body []byte) error {
 		file, err := task.ParsePackedModel(body)
 		if err == nil {
-			base.offsets, err = c.cluster.decodeOffsets(file, held)
+			offsets, err = c.cluster.decodeOffsets(file, held)
 		}
 		return describeInvalidModel(err)
 	})
 	if err != nil {
 		return nil, err
 	}
+	body := encodeBase(offsets)
+	base, err := parseBase(name, body)
+	if err != nil {
+		return nil, describeInvalidModel(err)
+	}
 	c.cluster.latestBase.Store(base)
-	return base, c.cluster.saveBase(base)
+	return base, c.cluster.saveCacheFile(baseFileName, name, body)
 }
 
 // decodeOffsets returns the offset of each packed tensor of file. base may be nil if file names none.
@@ -86,28 +92,32 @@ func (c *Cluster) decodeOffsets(file *tensor.File, base *baseModel) (_ Parameter
 	return offsets, nil
 }
 
-func (c *Cluster) saveBase(base *baseModel) error {
-	if c.cacheDirectory == "" {
-		return nil
-	}
+func encodeBase(offsets Parameters) []byte {
 	var builder tensor.Builder
-	for name, values := range base.offsets {
+	for name, values := range offsets {
 		// An offset is a 7-bit integer times a power of two, so BF16 is exact.
 		builder.AddFloats(name, []int{len(values)}, values, tensor.BF16)
 	}
-	return c.saveCacheFile(baseFileName, base.name, builder.Encode())
+	return builder.Encode()
+}
+
+// parseBase takes a result of encodeBase.
+func parseBase(name string, body []byte) (*baseModel, error) {
+	file, err := tensor.Parse(body)
+	if err != nil {
+		return nil, err
+	}
+	base := &baseModel{name, map[string]tensor.Floats{}}
+	for _, t := range file.Tensors {
+		if base.offsets[t.Name], err = file.GetFloats(t.Name, t.Shape); err != nil {
+			return nil, err
+		}
+	}
+	return base, nil
 }
 
 // loadBase returns the base in the cache directory, or nil.
 func (c *Cluster) loadBase() *baseModel {
-	name, body := c.loadCacheFile(baseFileName)
-	file, err := tensor.Parse(body)
-	if err != nil {
-		return nil
-	}
-	base := &baseModel{name, Parameters{}}
-	for _, t := range file.Tensors {
-		base.offsets[t.Name], _ = t.ConvertToFloats()
-	}
+	base, _ := parseBase(c.loadCacheFile(baseFileName)) // An absent or invalid base is downloaded again.
 	return base
 }

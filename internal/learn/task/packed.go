@@ -159,7 +159,7 @@ func ParsePackedModel(body []byte) (*tensor.File, error) {
 
 // DecodeOffset returns the length values by which the packed tensor name of model differs from the reference.
 // baseOffset is the same tensor's offset in the model's base, if it has one.
-func DecodeOffset(model *tensor.File, name string, length int, baseOffset []float32) ([]float32, error) {
+func DecodeOffset(model *tensor.File, name string, length int, baseOffset tensor.Floats) ([]float32, error) {
 	packed, err := model.GetPacked(name, length)
 	if err != nil {
 		return nil, err
@@ -170,13 +170,13 @@ func DecodeOffset(model *tensor.File, name string, length int, baseOffset []floa
 		if err != nil {
 			return nil, err
 		}
-		baseBlocks := slices.Collect(slices.Chunk(baseOffset, packed.GetBlockLength()))
-		if len(baseOffset) != length || len(addsBase) != len(baseBlocks) {
-			return nil, fmt.Errorf("tensor %q has %d values in %d blocks, but its base has %d in %d", name, length, len(addsBase), len(baseOffset), len(baseBlocks))
+		blockLength := packed.GetBlockLength()
+		if blockCount := (baseOffset.Len() + blockLength - 1) / blockLength; baseOffset.Len() != length || len(addsBase) != blockCount {
+			return nil, fmt.Errorf("tensor %q has %d values in %d blocks, but its base has %d in %d", name, length, len(addsBase), baseOffset.Len(), blockCount)
 		}
-		for index, block := range baseBlocks {
-			if addsBase[index] != 0 {
-				copy(offset[index*packed.GetBlockLength():], block)
+		for index, isAdded := range addsBase {
+			if begin := index * blockLength; isAdded != 0 {
+				baseOffset.DecodeRange(offset[begin:min(begin+blockLength, length)], begin)
 			}
 		}
 	}

@@ -51,7 +51,7 @@ func encodePackedUpdate(task *Task) []byte {
 }
 
 func decodeOffset(task *Task, body []byte, baseOffset []float32) []float32 {
-	return require.Value(DecodeOffset(require.Value(ParsePackedModel(body)), "w", task.ParameterCount, baseOffset))
+	return require.Value(DecodeOffset(require.Value(ParsePackedModel(body)), "w", task.ParameterCount, tensor.AliasAsFloats(baseOffset)))
 }
 
 func TestPackedUpdateHasTheNormAndSketchOfItsValues(t *testing.T) {

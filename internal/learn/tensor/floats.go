@@ -65,6 +65,11 @@ func (f *File) attachScales(view Floats) (Floats, error) {
 	return view, nil
 }
 
+// AliasAsFloats returns the view of a vector of values.
+func AliasAsFloats(values []float32) Floats {
+	return Floats{Tensor: Tensor{DType: F32, Shape: []int{len(values)}, Data: AliasFloats(values)}, length: len(values)}
+}
+
 // ConvertToFloats returns the values of an F64, F32, F16 or BF16 tensor, and false for any other dtype.
 func (t Tensor) ConvertToFloats() ([]float32, bool) {
 	switch t.DType {

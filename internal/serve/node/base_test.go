@@ -87,7 +87,7 @@ func (c *packedCluster) findBaseName(base *ledgerpb.Base) string {
 }
 
 func decodePackedOffset(body []byte, baseOffset []float32) []float32 {
-	return require.Value(task.DecodeOffset(require.Value(task.ParsePackedModel(body)), "w", packedParameterCount, baseOffset))
+	return require.Value(task.DecodeOffset(require.Value(task.ParsePackedModel(body)), "w", packedParameterCount, tensor.AliasAsFloats(baseOffset)))
 }
 
 // expectDifference verifies that nodeID updates a client from baseName to the head.
