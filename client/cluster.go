@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -97,6 +98,8 @@ type Cluster struct {
 	sketches    map[string]sketch
 	models      *modelCache
 	latestBase  atomic.Pointer[baseModel]
+	// referenceFile is the cache file that sketches read, or nil.
+	referenceFile *os.File
 	// lockingClients is the set of the *Clients that hold the lock of a store.
 	lockingClients sync.Map
 	// taskRefreshCount counts the started refreshes.
@@ -133,12 +136,13 @@ func Connect(ctx context.Context, options Options) (*Cluster, error) {
 	return c, nil
 }
 
-// Close closes each Client that has locked a FileStore, stops the health probes and closes idle connections.
+// Close closes each Client that has locked a FileStore, stops the health probes and closes idle connections and cache files.
 func (c *Cluster) Close() {
 	for client := range c.lockingClients.Range {
 		_ = client.(*Client).Close() // The lock file holds no data.
 	}
 	c.sender.close()
+	_ = c.referenceFile.Close() // It is only read, and nil is safe.
 }
 
 // GetTask returns the task, with the client_config that was current at the latest check-in.
@@ -171,9 +175,10 @@ func (c *Cluster) ComputeSignature(meanGradient Parameters) ([]float32, error) {
 	schema := c.task.Load()
 	sums := make([]float64, schema.SignatureSize)
 	for _, t := range schema.Tensors {
-		sketch := c.sketches[t.Name]
-		for i, gradient := range meanGradient[t.Name] {
-			sums[sketch.buckets[i]] += float64(sketch.weights[i]) * float64(gradient)
+		if sketch, isTrainable := c.sketches[t.Name]; isTrainable {
+			if err := sketch.addGradient(sums, meanGradient[t.Name]); err != nil {
+				return nil, fmt.Errorf("read the file %q of CacheDirectory: %w", referenceFileName, err)
+			}
 		}
 	}
 	signature := make([]float32, len(sums))

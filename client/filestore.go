@@ -125,8 +125,12 @@ func (s FileStore) saveModelFile(model *DeployedModel) error {
 	for _, part := range parts {
 		_, _ = hash.Write(part) // A hash returns no error.
 	}
-	if parts = append(parts, binary.LittleEndian.AppendUint64(nil, hash.Sum64())); hasContent(path, parts) {
-		return nil
+	parts = append(parts, binary.LittleEndian.AppendUint64(nil, hash.Sum64()))
+	if file, err := os.Open(path); err == nil {
+		isUnchanged := hasContent(file, parts...)
+		if _ = file.Close(); isUnchanged {
+			return nil
+		}
 	}
 	return replaceFile(path, func(writer io.Writer) error {
 		_, err := new(net.Buffers(parts)).WriteTo(writer)
@@ -134,22 +138,17 @@ func (s FileStore) saveModelFile(model *DeployedModel) error {
 	})
 }
 
-// hasContent reports whether the file at path is the concatenation of parts.
-func hasContent(path string, parts [][]byte) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
+// hasContent reports whether reader yields exactly the concatenation of parts.
+func hasContent(reader io.Reader, parts ...[]byte) bool {
 	buffer := make([]byte, readChunkBytes)
 	for _, part := range parts {
 		for chunk := range slices.Chunk(part, len(buffer)) {
-			if length, _ := io.ReadFull(file, buffer[:len(chunk)]); !bytes.Equal(buffer[:length], chunk) {
+			if length, _ := io.ReadFull(reader, buffer[:len(chunk)]); !bytes.Equal(buffer[:length], chunk) {
 				return false
 			}
 		}
 	}
-	_, err = file.Read(buffer)
+	_, err := io.ReadFull(reader, buffer[:1])
 	return errors.Is(err, io.EOF)
 }
 

@@ -2,22 +2,17 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
-
-// sketch holds the bucket and the weight of each element of one trainable tensor.
-type sketch struct {
-	buckets []uint16
-	weights []float32
-}
 
 // immutableBody is a reply that never changes within a task.
 type immutableBody struct {
@@ -27,6 +22,9 @@ type immutableBody struct {
 	compressionQuery string
 	expand           func(reply []byte, schema *api.Task) ([]byte, error)
 }
+
+// getCacheKey has a prefix, without which a key is of release 0.3.0 or older, and can label another task's body.
+func (b immutableBody) getCacheKey() string { return "verified" + b.path }
 
 const omitExternalQuery = "?" + api.ExternalParameter + "=" + api.FrozenOmit
 
@@ -38,8 +36,29 @@ var (
 
 // loadReference sets the reference model, its frozen tensors and the sketches.
 func (c *Cluster) loadReference(ctx context.Context) error {
-	if err := c.loadImmutable(ctx, referenceBody, withParsedFile(c.decodeReference)); err != nil || c.reference.Frozen != nil {
+	var reference referenceSource
+	var sketches map[string]parsedSketch
+	err := c.loadImmutable(ctx, referenceBody, func(body []byte) error {
+		reference.body = body
+		return withParsedFile(func(file *tensor.File) (err error) {
+			sketches, err = c.decodeReference(file)
+			return err
+		})(body)
+	})
+	if err != nil {
 		return err
+	}
+	if c.cacheDirectory != "" {
+		// An open file outlasts its removal or replacement. Without it, the sketches are copied.
+		c.referenceFile, _ = os.Open(filepath.Join(c.cacheDirectory, referenceFileName))
+		reference.file, reference.bodyOffset = c.referenceFile, int64(len(referenceBody.getCacheKey()+"\n"))
+	}
+	c.sketches = map[string]sketch{}
+	for name, parsed := range sketches {
+		c.sketches[name] = reference.newSketch(parsed)
+	}
+	if c.reference.Frozen != nil {
+		return nil
 	}
 	source := frozenBody
 	if slices.ContainsFunc(c.task.Load().Tensors, api.TensorSchema.IsExternal) {
@@ -81,8 +100,7 @@ func withParsedFile(decode func(*tensor.File) error) func(body []byte) error {
 
 // loadImmutable decodes the cache file of source, or else downloads the body and stores it in that file.
 func (c *Cluster) loadImmutable(ctx context.Context, source immutableBody, decodeBody func([]byte) error) error {
-	// A key without this prefix is of release 0.3.0 or older, and can label another task's body.
-	cacheKey := "verified" + source.path
+	cacheKey := source.getCacheKey()
 	storedKey, storedBody := c.loadCacheFile(source.fileName)
 	if storedKey == cacheKey {
 		return decodeBody(storedBody)
@@ -103,41 +121,23 @@ func (c *Cluster) loadImmutable(ctx context.Context, source immutableBody, decod
 }
 
 // decodeReference leaves c.reference.Frozen nil unless file holds all frozen tensors of the task, which may be none.
-func (c *Cluster) decodeReference(file *tensor.File) error {
+func (c *Cluster) decodeReference(file *tensor.File) (map[string]parsedSketch, error) {
 	schema := c.task.Load()
 	parameters, err := decodeParameters(file, schema.Tensors)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	frozen, _ := selectFrozenTensors(file, schema.Tensors)
-	c.reference, c.sketches = &Model{Parameters: parameters, Frozen: frozen, Shapes: listShapes(schema.Tensors)}, map[string]sketch{}
+	c.reference = &Model{Parameters: parameters, Frozen: frozen, Shapes: listShapes(schema.Tensors)}
+	sketches := map[string]parsedSketch{}
 	for _, t := range schema.Tensors {
 		if t.Trainable {
-			if c.sketches[t.Name], err = decodeSketch(file, t, schema.SignatureSize); err != nil {
-				return err
+			if sketches[t.Name], err = parseSketch(file, t, schema.SignatureSize); err != nil {
+				return nil, err
 			}
 		}
 	}
-	return nil
-}
-
-func decodeSketch(file *tensor.File, t api.TensorSchema, signatureSize int) (sketch, error) {
-	weights, err := file.GetFloats(api.WeightPrefix+t.Name, t.Shape)
-	if err != nil {
-		return sketch{}, err
-	}
-	source, _ := file.FindTensor(api.BucketPrefix + t.Name)
-	if (source.DType != tensor.U16 && source.DType != tensor.I32) || !slices.Equal(source.Shape, t.Shape) {
-		return sketch{}, fmt.Errorf("expected a U16 or I32 tensor %q of shape %v", api.BucketPrefix+t.Name, t.Shape)
-	}
-	buckets, elementBytes := make([]uint16, weights.Len()), len(source.Data)/weights.Len()
-	for i := range buckets {
-		// A signature has at most 2^16 elements.
-		if buckets[i] = binary.LittleEndian.Uint16(source.Data[elementBytes*i:]); int(buckets[i]) >= signatureSize {
-			return sketch{}, fmt.Errorf("tensor %q holds bucket %d, but the signature size is %d", source.Name, buckets[i], signatureSize)
-		}
-	}
-	return sketch{buckets, weights.Decode()}, nil
+	return sketches, nil
 }
 
 // selectFrozenTensors returns views of the frozen tensors in file, which has no external ones.

@@ -142,14 +142,30 @@ func (v *Floats) prefetchRange(offset, length int) {
 
 // DecodeRange fills destination with the values from index offset on.
 func (v *Floats) DecodeRange(destination []float32, offset int) {
+	v.decodeData(destination, v.Data, offset, offset)
+}
+
+// DetachData returns a view that does not alias the parsed body, and supports only Len and DecodePart.
+func (v Floats) DetachData() Floats {
+	v.Data, v.scales = nil, slices.Clone(v.scales)
+	return v
+}
+
+// DecodePart is DecodeRange for a caller that has read the data of those values.
+func (v *Floats) DecodePart(destination []float32, data []byte, offset int) {
+	v.decodeData(destination, data, 0, offset)
+}
+
+// decodeData is DecodeRange, with the first value at element dataIndex of data.
+func (v *Floats) decodeData(destination []float32, data []byte, dataIndex, offset int) {
 	end := offset + len(destination)
 	switch v.DType {
 	case F32:
-		decodeF32(destination, v.Data[4*offset:4*end])
+		decodeF32(destination, data[4*dataIndex:][:4*len(destination)])
 	case F16:
-		decodeF16(destination, v.Data[2*offset:2*end])
+		decodeF16(destination, data[2*dataIndex:][:2*len(destination)])
 	case BF16:
-		decodeBF16(destination, v.Data[2*offset:2*end])
+		decodeBF16(destination, data[2*dataIndex:][:2*len(destination)])
 	case I8:
 		// At most three runs: the end of a row, whole rows, and the start of a row.
 		for begin := offset; begin < end; {
@@ -158,7 +174,7 @@ func (v *Floats) DecodeRange(destination []float32, offset int) {
 				rowCount = max(1, (end-begin)/v.rowLength)
 			}
 			runEnd := min((row+rowCount)*v.rowLength, end)
-			decodeI8(destination[begin-offset:runEnd-offset], v.Data[begin:runEnd], v.scales[row:row+rowCount])
+			decodeI8(destination[begin-offset:runEnd-offset], data[dataIndex+begin-offset:][:runEnd-begin], v.scales[row:row+rowCount])
 			begin = runEnd
 		}
 	}
