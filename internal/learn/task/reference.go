@@ -1,9 +1,11 @@
 package task
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math"
 	"strconv"
 
@@ -29,22 +31,25 @@ func (t *Task) EncodeReference(form api.ReferenceForm) []byte {
 		addPlanes(&builder, api.ScalePlanePrefix, t.signatureScales)
 		return builder.Encode()
 	}
-	selectDType, bucketDType := func([]float32) tensor.DType { return tensor.F32 }, tensor.I32
+	buckets, weights := t.getSketch()
+	return encodeWithSketch(t, form, buckets, weights)
+}
+
+func encodeWithSketch[Bucket uint16 | uint32](t *Task, form api.ReferenceForm, buckets []Bucket, allWeights []float32) []byte {
+	var builder tensor.Builder
+	selectDType, bucketDType, bucketBytes := func([]float32) tensor.DType { return tensor.F32 }, tensor.I32, 4
 	if form == api.ReferenceCompact {
-		selectDType, bucketDType = tensor.SelectExactDType, tensor.U16
+		selectDType, bucketDType, bucketBytes = tensor.SelectExactDType, tensor.U16, 2
 	}
-	buckets, allWeights := t.getSketch()
 	for _, trainable := range t.trainable {
-		var data []byte
-		for _, bucket := range buckets[trainable.begin:trainable.end] {
-			// MaxSignatureSize keeps the high half of an I32 bucket zero.
-			if data = binary.LittleEndian.AppendUint16(data, uint16(bucket)); bucketDType == tensor.I32 {
-				data = append(data, 0, 0)
-			}
-		}
 		values, weights := t.InitialParameters[trainable.begin:trainable.end], allWeights[trainable.begin:trainable.end]
 		builder.AddFloats(trainable.name, trainable.shape, values, selectDType(values))
-		builder.AddTensor(tensor.Tensor{Name: api.BucketPrefix + trainable.name, DType: bucketDType, Shape: trainable.shape, Data: data})
+		builder.AddDeferred(api.BucketPrefix+trainable.name, bucketDType, trainable.shape, func(data []byte) {
+			for i, bucket := range buckets[trainable.begin:trainable.end] {
+				// MaxSignatureSize keeps the high half of an I32 bucket zero.
+				binary.LittleEndian.PutUint16(data[bucketBytes*i:], uint16(bucket))
+			}
+		})
 		builder.AddFloats(api.WeightPrefix+trainable.name, trainable.shape, weights, selectDType(weights))
 	}
 	return builder.Encode()
@@ -85,25 +90,24 @@ func ExpandReference(body []byte, schema *api.Task) ([]byte, error) {
 			t.trainable = append(t.trainable, trainableTensor{name: source.Name, shape: source.Shape, begin: begin, end: t.ParameterCount})
 		}
 	}
-	seed, err := decompressTensor(file, api.SketchSeedTensor, sha256.Size)
-	if err != nil {
+	var seed [sha256.Size]byte
+	if err := decompressTensor(file, api.SketchSeedTensor, seed[:]); err != nil {
 		return nil, err
 	}
 	if t.InitialParameters, err = decodePlanes(file, api.ParameterPlanePrefix, t.ParameterCount); err != nil {
 		return nil, err
 	}
-	if t.signatureScales, err = decodePlanes(file, api.ScalePlanePrefix, t.ParameterCount); err != nil {
+	weights, err := decodePlanes(file, api.ScalePlanePrefix, t.ParameterCount)
+	if err != nil {
 		return nil, err
 	}
-	t.digest, t.getSketch = [sha256.Size]byte(seed), t.computeSketch
-	return t.EncodeReference(api.ReferenceCompact), nil
+	return encodeWithSketch(t, api.ReferenceCompact, drawSketch[uint16](seed, t.SignatureSize, weights), weights), nil
 }
 
 func decodePlanes(file *tensor.File, prefix string, length int) ([]float32, error) {
-	values := make([]float32, length)
+	values, plane := make([]float32, length), make([]byte, length)
 	for planeIndex := range planeCount {
-		plane, err := decompressTensor(file, prefix+strconv.Itoa(planeIndex), length)
-		if err != nil {
+		if err := decompressTensor(file, prefix+strconv.Itoa(planeIndex), plane); err != nil {
 			return nil, err
 		}
 		for i, digit := range plane {
@@ -116,17 +120,24 @@ func decodePlanes(file *tensor.File, prefix string, length int) ([]float32, erro
 	return values, nil
 }
 
-func decompressTensor(file *tensor.File, name string, length int) ([]byte, error) {
+// decompressTensor requires that the tensor name decompresses to the length of destination.
+func decompressTensor(file *tensor.File, name string, destination []byte) error {
 	data, err := file.GetBytes(name)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	// The additional byte makes the reader reach the checksum.
-	if data, err = decompressBytes(data, length+1); err != nil {
-		return nil, fmt.Errorf("decompress tensor %q: %w", name, err)
+	reader, err := gzip.NewReader(bytes.NewReader(data))
+	if err != nil {
+		return fmt.Errorf("decompress tensor %q: %w", name, err)
 	}
-	if len(data) != length {
-		return nil, fmt.Errorf("tensor %q does not decompress to %d bytes", name, length)
+	// The additional byte makes the reader reach the checksum. Unlike ReadFrom, Write does not grow a buffer that fits.
+	buffer := bytes.NewBuffer(destination[:0])
+	byteCount, err := io.Copy(struct{ io.Writer }{buffer}, io.LimitReader(reader, int64(len(destination))+1))
+	if err != nil {
+		return fmt.Errorf("decompress tensor %q: %w", name, err)
 	}
-	return data, nil
+	if byteCount != int64(len(destination)) {
+		return fmt.Errorf("tensor %q does not decompress to %d bytes", name, len(destination))
+	}
+	return nil
 }

@@ -1,7 +1,9 @@
 package task
 
 import (
+	"crypto/sha256"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/acfl/acfl/internal/base/bufferpool"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -56,15 +58,19 @@ func (t *Task) listSampleTerms() [][]tensor.SketchTerm {
 // Stored centroids are only meaningful under this exact sketch. It therefore uses only the
 // specified ChaCha8 output stream, and no library shuffle whose algorithm could change.
 func (t *Task) computeSketch() (buckets []uint32, weights []float32) {
-	random := rand.NewChaCha8(t.digest)
-	buckets = make([]uint32, t.ParameterCount)
-	weights = make([]float32, t.ParameterCount)
+	weights = slices.Clone(t.signatureScales)
+	return drawSketch[uint32](t.digest, t.SignatureSize, weights), weights
+}
+
+// drawSketch returns the buckets of computeSketch, and converts the signature scales to its weights in place.
+func drawSketch[Bucket uint16 | uint32](digest [sha256.Size]byte, signatureSize int, scales []float32) []Bucket {
+	random, buckets := rand.NewChaCha8(digest), make([]Bucket, len(scales))
 	for i := range buckets {
 		bits := random.Uint64()
 		other := (bits >> 1) % uint64(i+1)
 		buckets[i] = buckets[other]
-		buckets[other] = uint32(i % t.SignatureSize)
-		weights[i] = t.signatureScales[i] * (1 - 2*float32(bits&1))
+		buckets[other] = Bucket(i % signatureSize)
+		scales[i] *= 1 - 2*float32(bits&1)
 	}
-	return buckets, weights
+	return buckets
 }

@@ -78,16 +78,25 @@ func SelectExactDType(values []float32) DType {
 	if !slices.ContainsFunc(values, func(value float32) bool { return value != 0 && value != 1 && value != -1 }) {
 		return I8
 	}
-	data, decoded := make([]byte, 2*len(values)), make([]float32, len(values))
-	encodeBF16(data, values)
-	if decodeBF16(decoded, data); slices.Equal(decoded, values) {
+	if isExactlyEncoded(values, encodeBF16, decodeBF16) {
 		return BF16
 	}
-	encodeF16(data, values)
-	if decodeF16(decoded, data); slices.Equal(decoded, values) {
+	if isExactlyEncoded(values, encodeF16, decodeF16) {
 		return F16
 	}
 	return F32
+}
+
+// isExactlyEncoded takes the kernels of a 16-bit type.
+func isExactlyEncoded(values []float32, encode func([]byte, []float32), decode func([]float32, []byte)) bool {
+	data, decoded := make([]byte, 2*chunkLength), make([]float32, chunkLength)
+	for chunk := range slices.Chunk(values, chunkLength) {
+		encode(data[:2*len(chunk)], chunk)
+		if decode(decoded[:len(chunk)], data[:2*len(chunk)]); !slices.Equal(decoded[:len(chunk)], chunk) {
+			return false
+		}
+	}
+	return true
 }
 
 func hasRowScales(shape []int) bool {
@@ -113,6 +122,11 @@ type builderEntry struct {
 func (b *Builder) AddTensor(t Tensor) {
 	b.addEntry(t.Name, t.DType, t.Shape, len(t.Data), func(destination []byte) { copy(destination, t.Data) })
 	b.entries[len(b.entries)-1].verbatim = t.Data
+}
+
+// AddDeferred adds a tensor whose data writeData puts into a zeroed part of the output.
+func (b *Builder) AddDeferred(name string, dtype DType, shape []int, writeData func(destination []byte)) {
+	b.addEntry(name, dtype, shape, CountElements(shape)*bitsByDType[dtype]/8, writeData)
 }
 
 // AddFloats adds values as dtype, which is a result of GetDType, rounding to nearest even.
@@ -144,7 +158,7 @@ func (b *Builder) AddFloats(name string, shape []int, values []float32, dtype DT
 	default:
 		panic(fmt.Sprintf("tensor: dtype %q is not a wire encoding", dtype))
 	}
-	b.addEntry(name, dtype, shape, len(values)*bitsByDType[dtype]/8, writeData)
+	b.AddDeferred(name, dtype, shape, writeData)
 }
 
 // computeI8Scales returns one scale, or one for each row. The scale of a row with a non-finite value is not finite.
