@@ -70,7 +70,7 @@ func acfl_run_graph_round(handle *C.acfl_client, learner *C.const_graph_learner,
 		if err != nil {
 			return nil, err
 		}
-		return s.runRound(trainer)
+		return s.runRound(addCollections(trainer))
 	})
 }
 

@@ -34,7 +34,7 @@ func convertLearner(ctx context.Context, callbacks *C.acfl_learner) (client.Trai
 	if callbacks.compute_metrics != nil {
 		trainer.ComputeMetrics = l.computeMetrics
 	}
-	return trainer, nil
+	return addCollections(trainer), nil
 }
 
 func (l learner) computeGradient(reference client.Parameters) (client.Parameters, error) {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"maps"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"unsafe"
@@ -18,12 +17,6 @@ import (
 )
 
 func main() {}
-
-// gcPercent replaces the runtime's default of 100, which doubles a round's peak memory. The runtime belongs to this library
-// alone, and its heap consists of arrays without pointers, so a collection is cheap. See journal/phone-libraries.md.
-const gcPercent = 10
-
-func init() { debug.SetGCPercent(gcPercent) }
 
 // arena owns the memory of one result, or of the arguments of one callback. Structures and strings are in the C heap.
 // The values of tensors stay in the Go heap, pinned, so they are not copied.

@@ -26,6 +26,7 @@ func (s *session) runRound(trainer client.Trainer) (*C.acfl_round, error) {
 	if round == nil {
 		return nil, err
 	}
+	collectModels(round.Best)
 	a, metricsError := new(arena), ""
 	if round.MetricsError != nil {
 		metricsError = round.MetricsError.Error()
