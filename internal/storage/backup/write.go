@@ -15,8 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -32,6 +30,9 @@ const (
 	maxEventsPerRecord  = 16
 	maxSamplesPerRecord = 4096
 )
+
+// readAheadChunkCount covers the latency of a chunk on loaded links, which is several tenths of a second.
+const readAheadChunkCount = 16
 
 // captureTimeout bounds the wait for one publication, which can stall until an operator acts.
 const captureTimeout = 4 * time.Minute
@@ -148,7 +149,7 @@ func writeHistory(ctx context.Context, writer *frameWriter, view *ledger.View, r
 	return errors.Join(err, samplesErr, w.flushEntries(), snapshot.Close())
 }
 
-// writeChunks reads a few chunks at a time, in the order of their digests.
+// writeChunks writes the chunks in the order of their digests.
 func writeChunks(ctx context.Context, writer *frameWriter, store *catalog.Store, view *ledger.View, knownDigests []blob.Digest) error {
 	digests := catalog.ListDigests(view)
 	slices.SortFunc(digests, func(left, right blob.Digest) int { return bytes.Compare(left[:], right[:]) })
@@ -158,23 +159,36 @@ func writeChunks(ctx context.Context, writer *frameWriter, store *catalog.Store,
 			return err
 		}
 	}
-	for batch := range slices.Chunk(blob.Subtract(digests, knownDigests), blob.ConcurrentChunkCount) {
-		chunks := make([][]byte, len(batch))
-		reads, ctx := errgroup.WithContext(ctx)
-		for index, digest := range batch {
-			reads.Go(func() (err error) {
-				chunks[index], err = store.StreamChunk(ctx, digest)
-				return err
+	return writeUnknownChunks(ctx, writer, store, blob.Subtract(digests, knownDigests))
+}
+
+// writeUnknownChunks keeps readAheadChunkCount reads in flight, so that neither a slow voter nor the output leaves the links idle.
+func writeUnknownChunks(ctx context.Context, writer *frameWriter, store *catalog.Store, digests []blob.Digest) error {
+	type result struct {
+		chunk []byte
+		err   error
+	}
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var pending []chan result
+	for len(digests)+len(pending) > 0 {
+		for ; len(digests) > 0 && len(pending) < readAheadChunkCount; digests = digests[1:] {
+			digest, outcome := digests[0], make(chan result, 1)
+			pending = append(pending, outcome)
+			reads.Go(func() {
+				chunk, err := store.StreamChunk(ctx, digest)
+				outcome <- result{chunk, err}
 			})
 		}
-		if err := reads.Wait(); err != nil {
+		read := <-pending[0]
+		if pending = pending[1:]; read.err != nil {
 			// The status of the reply is already sent, so only the stream can name the cause.
-			return errors.Join(err, writer.frames.WriteFailure(err))
+			return errors.Join(read.err, writer.frames.WriteFailure(read.err))
 		}
-		for _, chunk := range chunks {
-			if err := writer.writeRecord(&backuppb.Record{Kind: &backuppb.Record_Blob{Blob: chunk}}); err != nil {
-				return err
-			}
+		if err := writer.writeRecord(&backuppb.Record{Kind: &backuppb.Record_Blob{Blob: read.chunk}}); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -18,8 +18,8 @@ import (
 const (
 	// chunkReadTimeout bounds the read of one chunk, which callers with different contexts can share.
 	chunkReadTimeout = 30 * time.Second
-	// ConcurrentChunkCount chunks overlap their transfers with each other's decoding and hashing.
-	ConcurrentChunkCount = 4
+	// concurrentChunkCount chunks overlap their transfers with each other's decoding and hashing.
+	concurrentChunkCount = 4
 	// streamTimeout outlasts a network fault or the restart of a peer.
 	streamTimeout    = time.Minute
 	streamRetryDelay = time.Second
@@ -83,7 +83,7 @@ func (s *Store) ReadUncached(manifest Manifest, voters []uint64) ([]byte, error)
 	data := make([]byte, lastIndex*ChunkBytes+len(last))
 	copy(data[lastIndex*ChunkBytes:], last)
 	reads, ctx := errgroup.WithContext(s.ctx)
-	reads.SetLimit(ConcurrentChunkCount)
+	reads.SetLimit(concurrentChunkCount)
 	for index, d := range digests[:lastIndex] {
 		reads.Go(func() error {
 			chunk, err := s.readChunk(ctx, d, voters)

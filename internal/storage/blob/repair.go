@@ -62,7 +62,7 @@ func (s *Store) Ensure(ctx context.Context, view View, digests []Digest, goal Go
 	r.maxChunkDuration = maxRepairDuration / time.Duration(len(digests))
 	rand.Shuffle(len(digests), func(i, j int) { digests[i], digests[j] = digests[j], digests[i] })
 	var repairs errgroup.Group
-	repairs.SetLimit(ConcurrentChunkCount)
+	repairs.SetLimit(concurrentChunkCount)
 	for _, d := range digests {
 		repairs.Go(func() error { return r.repairChunk(ctx, d) })
 	}
