@@ -51,3 +51,39 @@ func TestOverloadRefusesCheckInsAndRecentClientsFirst(t *testing.T) {
 		require.NoError(c, err)
 	})
 }
+
+func TestCongestionLimitsTheInvitationsUntilTheNodeIsIdle(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.contributeUpdate(1, 0, 0)
+		countInvitations := func(askCount int) (count int) {
+			for range askCount {
+				request := api.CheckInRequest{ClientID: "asking", TaskID: c.task.TaskID, Encoding: api.EncodingF32, IsAsk: true}
+				if reply := require.Value(c.getCoordinator(1).CheckIn(c.ctx, request)); reply.Deferral != api.DeferralCapacity {
+					count++
+				}
+			}
+			return count
+		}
+		require.True(c, countInvitations(200) == 200, "an idle node defers clients")
+
+		c.network.SetDelay(10*time.Millisecond, 10*time.Millisecond)
+		var requests sync.WaitGroup
+		endTime := time.Now().Add(300 * time.Millisecond)
+		for range 380 {
+			requests.Go(func() {
+				for time.Now().Before(endTime) {
+					_, _ = c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{ClientID: "load", TaskID: c.task.TaskID, Encoding: api.EncodingF32})
+				}
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		countInvitations(2)
+		requests.Wait()
+		c.network.SetDelay(0, 0)
+		count := countInvitations(200)
+		require.True(c, 0 < count && count < 150, "%d of 200 clients were invited just after the congestion, expected a limited rate", count)
+
+		time.Sleep(2 * time.Minute)
+		require.True(c, countInvitations(200) == 200, "the limit has outlasted the congestion")
+	})
+}
