@@ -64,3 +64,13 @@ Untried: reads that skip the flush, and an interval that follows the processors'
 5. Does deferral keep the latency with 7 nodes, when the load obeys it?
 
 The cluster is the same: 12 nodes and 6 load machines.
+
+# The third cluster
+
+**Questions.**
+
+6. Do 12 nodes hold the target for 20 minutes, through a backup, a destroyed zone and its rebuild, now that bases are stored?
+7. Does the corrected [limit on invitations](congestion-limit.md) keep the p99 with 7 nodes?
+8. Do 24 nodes carry 1.8 times the load?
+
+It has 12 nodes, 8 load machines and one for the backup. The 24 nodes and further load machines are added only for the last question.
