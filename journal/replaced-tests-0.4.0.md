@@ -36,11 +36,13 @@ Another independent tester (a model) read every test that was changed or deleted
 |---|---|---|
 | `TestPersonalVocabulariesWithoutLossReportsDoNotFragmentCommunity` | No reason; **open bug** | It got another workload again, and passes. The original one gives 45 groups: `TestFewStrongPersonalTokensWithoutLossReportsDoNotFragmentCommunity` |
 | `TestFaintDialectIsSplitFromClientsWithManySparseFeatures` | No reason; **open bug** | Deleted, although its dialect still gets no group. It is back |
-| `test_autograd_backward_keeps_signature` | No reason; **open bug** | It was skipped on the only PyTorch that the tests use. Now an expected failure |
+| `test_autograd_backward_keeps_signature` | No reason; hid a bug | It was skipped on the only PyTorch that the tests used. The bug is fixed now |
 | The checks that must have an observation | Weaker; repaired | Only the load after the last restore counted, so a late restore excused a whole run. Now the load between any two restores does |
 | `TestLoadedClusterSyncsOnceInEachFlushIntervalAndLightOneAtOnce` | No reason; passes | Its network jitter had been halved |
 | `TestDefaultsDeferNoRoundOfASmallLoop` | By design | Reversed: ten clients without a gain are now deferred after 100 to 180 rounds, not 500 |
 | The verifier's loss reports; `communities`, `releases` and `reads` across a restore | By design | The head has one loss. Without a restore the checks are unchanged |
+| Biased deltas in `TestDevicesKeepTheirModelWhateverIsOffered` | As strict | 30 impostors instead of 8, with the same limits |
+| The publisher's exemption for a withdrawn model | By design | It also holds after a failed export, as the privacy rule states |
 | Stored bases, the leader's rounds, the chart, lost receipts, the conformance suite, two former expected failures | As strict or stricter | |
 
 Planted bugs in the new code:
@@ -51,8 +53,15 @@ Planted bugs in the new code:
 | Pruning of backups | 2 of 3 | A run that was pruned meanwhile has a test now |
 | Stored bases | 1 of 2 | Missed: a base made of the candidate, which equals the head in those tests |
 | Limit on invitations | 1 of 3 | Missed: the bound on one sample, and a coordinator that ignores the limit (only its own package was run) |
-| Forwarded reads, stalls | 0 of 3 | Missed: both conditions for passing a forwarded read to Raft, and the refusal for stalls alone |
+| Forwarded reads, stalls | 0 of 3 | Tests were added for a follower that forwards a read, and for stalls alone. None has a sole voter's forwarded read |
+| The publisher across restores | 2 of 4 | Missed: a child that serves its parent's entry, and an exemption for a group without a model |
 | Hole punching, with its new crash test | 4 of 4 | |
 
 The review also found two wrong answers after a `restore --replace`. A status could show an earlier privacy window, which failed one private schedule in about 20.
 And a backup of another cluster could give the query of an earlier body a receipt for the restored sequence number.
+
+Of 191 whole-node schedules (`TestSchedule`, seeds from 100), 84 ran with holes simulated as unsynced writes of zeros. The processors allowed no more. One failed, and **its cause is unknown**:
+at seed 238 (4 nodes, with holes), the removal of node 7 during `add-and-remove+flapping` did not end within the recovery timeout. No other check failed, and the nodes' log was not kept.
+Four more runs of that seed passed, as did 80 schedules of 60 s with only that fault and `bit-flip+flapping`.
+
+`TestMarginRecoversUnderContinuousUploadsWhileAStorageNodeIsSlow` failed in 2 of 26 runs. Its clock is simulated, so the cause is an order of goroutines and not the machine's speed.
