@@ -24,7 +24,7 @@ The conformance driver ran a round with held-out data and a local baseline, in a
 | A collection after 10% growth, not 100% | 333 MB | 403 to 465 MB | 0.99 to 1.04 s |
 | Also `ShareModels`, and a copy only for C code that may modify it | 298 MB | 312 to 376 MB | 0.82 to 0.87 s |
 
-That is still 12 copies, where Java holds two, because Java maps its stored models and the Go client decodes them.
+That is still 12 copies, where Java holds two, because Java maps its stored models and the Go client decodes them. [client-memory.md](client-memory.md) reduces them to seven.
 
 ## The graph
 
