@@ -54,6 +54,9 @@ type scheduler struct {
 	creditBytes float64
 	// isNearLimit is set if the last seal has held a group, and has taken at least half of the groups that it could.
 	isNearLimit bool
+	// isSpaceFirst is set if the last seal took the urgent groups first, and left more held than the limits allow.
+	// So neither a flush of all groups nor a lack of space takes every epoch from the other.
+	isSpaceFirst bool
 }
 
 func newScheduler() scheduler { return scheduler{creditBytes: math.Inf(1)} }
@@ -69,33 +72,39 @@ func (s *scheduler) selectDueGroups(backlogs map[uint64]*backlog, limits sealLim
 		max(limits.uploadedBytes/uploadBytesPerStepByte, minStepBytesPerSecond*limits.elapsedSeconds)
 	// The groups that cannot wait are first and in the order of their wait, so that the limits starve none.
 	getUrgency := func(b *backlog) float64 {
-		switch {
-		case b.isForced:
-			return math.Inf(1)
-		case b.isFlushed || b.waitedSeconds >= limits.waitLimitSeconds:
+		if b.isFlushed || b.waitedSeconds >= limits.waitLimitSeconds {
 			return 1 + b.waitedSeconds
-		default:
-			return 0
 		}
+		return 0
 	}
 	getPriority := func(b *backlog) float64 { return float64(b.updateCount) * b.waitedSeconds }
 	ordered := slices.SortedFunc(maps.Values(backlogs), func(left, right *backlog) int {
-		return cmp.Or(cmp.Compare(getUrgency(right), getUrgency(left)), cmp.Compare(getPriority(right), getPriority(left)), cmp.Compare(left.group, right.group))
+		return cmp.Or(cmp.Compare(getPriority(right), getPriority(left)), cmp.Compare(left.group, right.group))
 	})
 	heldCount, heldBytes := 0, 0.0
 	for _, b := range ordered {
 		heldCount, heldBytes = heldCount+b.updateCount, heldBytes+b.bodyBytes
 	}
+	lacksSpace := func() bool { return heldCount > limits.maxHeldCount || heldBytes > limits.maxHeldBytes }
 	isDue, stepCounts := map[uint64]bool{}, map[uint64]int{}
 	maxOwnerStepCount := (limits.maxStepCount + limits.ownerCount - 1) / limits.ownerCount
-	for _, b := range ordered {
-		isDesired := getUrgency(b) > 0 || s.creditBytes >= limits.modelBytes || heldCount > limits.maxHeldCount || heldBytes > limits.maxHeldBytes
-		if b.isForced || isDesired && len(isDue) < limits.maxStepCount && stepCounts[b.owner] < maxOwnerStepCount {
-			stepCounts[b.owner]++
-			isDue[b.group], s.creditBytes = true, max(0, s.creditBytes-limits.modelBytes)
-			heldCount, heldBytes = heldCount-b.updateCount, heldBytes-b.bodyBytes
+	takeGroups := func(isDesired func(*backlog) bool) {
+		for _, b := range ordered {
+			hasRoom := b.isForced || len(isDue) < limits.maxStepCount && stepCounts[b.owner] < maxOwnerStepCount
+			if !isDue[b.group] && hasRoom && isDesired(b) {
+				stepCounts[b.owner]++
+				isDue[b.group], s.creditBytes = true, max(0, s.creditBytes-limits.modelBytes)
+				heldCount, heldBytes = heldCount-b.updateCount, heldBytes-b.bodyBytes
+			}
 		}
 	}
+	takeGroups(func(b *backlog) bool { return b.isForced })
+	if s.isSpaceFirst {
+		takeGroups(func(*backlog) bool { return lacksSpace() })
+	}
+	slices.SortStableFunc(ordered, func(left, right *backlog) int { return cmp.Compare(getUrgency(right), getUrgency(left)) })
+	takeGroups(func(b *backlog) bool { return getUrgency(b) > 0 || s.creditBytes >= limits.modelBytes || lacksSpace() })
+	s.isSpaceFirst = !s.isSpaceFirst && lacksSpace()
 	s.isNearLimit = len(isDue) < len(backlogs) && 2*len(isDue) >= limits.maxStepCount
 	return isDue
 }

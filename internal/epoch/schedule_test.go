@@ -13,11 +13,13 @@ import (
 type scheduleRun struct {
 	groupCount, ownerCount, maxStepCount, maxHeldCount         int
 	modelBytes, uploadBytes, updatesPerSecond, intervalSeconds float64
+	// flushSeconds, if not 0, is the time of a flush.
+	flushSeconds float64
 }
 
 type scheduleResult struct {
-	stepsPerSecond, maxWaitedSeconds float64
-	maxHeldCount, maxOwnerStepCount  int
+	stepsPerSecond, maxWaitedSeconds, flushDurationSeconds float64
+	maxHeldCount, maxOwnerStepCount                        int
 }
 
 // assignOwners returns the owner of each group.
@@ -45,7 +47,7 @@ func (r scheduleRun) simulateEpochs(t require.TestingT, durationSeconds float64)
 		modelBytes: r.modelBytes, uploadedBytes: r.uploadBytes * r.updatesPerSecond * r.intervalSeconds, elapsedSeconds: r.intervalSeconds,
 		waitLimitSeconds: computeWaitLimit(r.modelBytes, math.Inf(1)), maxStepCount: r.maxStepCount, ownerCount: r.ownerCount, maxHeldCount: r.maxHeldCount,
 	}
-	for range int(durationSeconds / r.intervalSeconds) {
+	for epoch := range int(durationSeconds / r.intervalSeconds) {
 		for rank := range r.groupCount {
 			arrivedCounts[rank] += r.updatesPerSecond * r.intervalSeconds / float64(rank+1) / harmonicSum
 			group, count := uint64(rank+1), int(arrivedCounts[rank])
@@ -54,6 +56,7 @@ func (r scheduleRun) simulateEpochs(t require.TestingT, durationSeconds float64)
 			}
 			if b := backlogs[group]; b != nil {
 				b.updateCount, b.waitedSeconds = b.updateCount+count, b.waitedSeconds+r.intervalSeconds
+				b.isFlushed = b.isFlushed || r.flushSeconds != 0 && epoch == int(r.flushSeconds/r.intervalSeconds)
 				result.maxWaitedSeconds = max(result.maxWaitedSeconds, b.waitedSeconds)
 			}
 		}
@@ -65,7 +68,9 @@ func (r scheduleRun) simulateEpochs(t require.TestingT, durationSeconds float64)
 				result.maxOwnerStepCount = max(result.maxOwnerStepCount, stepCounts[b.owner])
 				delete(backlogs, group)
 			} else {
-				heldCount += b.updateCount
+				if heldCount += b.updateCount; b.isFlushed {
+					result.flushDurationSeconds = float64(epoch+1)*r.intervalSeconds - r.flushSeconds
+				}
 			}
 		}
 		result.stepsPerSecond += float64(len(isDue)) / durationSeconds
@@ -99,9 +104,9 @@ func TestStepsFollowTheUploadsAndStarveNoGroup(t *testing.T) {
 // A group that steps at a rate proportional to the square root of its updates' holds the fewest of them.
 func TestScheduleHoldsAboutTheFewestUpdatesForItsSteps(t *testing.T) {
 	for _, r := range []scheduleRun{
-		{240, 8, 24, math.MaxInt, 25.6e6, 0.8e6, 667, 4},
-		{240, 24, 48, math.MaxInt, 25.6e6, 0.8e6, 1200, 4},
-		{50, 12, 72, math.MaxInt, 5.6e6, 0.2e6, 330, 2},
+		{240, 8, 24, math.MaxInt, 25.6e6, 0.8e6, 667, 4, 0},
+		{240, 24, 48, math.MaxInt, 25.6e6, 0.8e6, 1200, 4, 0},
+		{50, 12, 72, math.MaxInt, 5.6e6, 0.2e6, 330, 2, 0},
 	} {
 		var harmonicSum, rootSum float64
 		for rank := range r.groupCount {
@@ -116,6 +121,19 @@ func TestScheduleHoldsAboutTheFewestUpdatesForItsSteps(t *testing.T) {
 		limited := r.simulateEpochs(t, 3600)
 		// The limit on the steps of one epoch can leave a part of its updates to the next.
 		require.True(t, limited.maxHeldCount <= r.maxHeldCount+int(r.updatesPerSecond*r.intervalSeconds/4), "%+v holds %d updates", r, limited.maxHeldCount)
+	}
+}
+
+// A flush makes every group urgent for many epochs, in which the largest groups' updates must not fill the disks.
+func TestFlushAndTheLimitOnHeldUpdatesDoNotStarveEachOther(t *testing.T) {
+	for _, maxStepCount := range []int{12, 24} {
+		r := scheduleRun{240, 12, maxStepCount, 27_000, 25.6e6, 0.8e6, 667, float64(maxStepCount / 2), 0}
+		steady := r.simulateEpochs(t, 1500)
+		r.flushSeconds = 1000
+		flushed := r.simulateEpochs(t, 1500)
+		maxCount, minSeconds := steady.maxHeldCount+int(r.updatesPerSecond*r.intervalSeconds), float64(r.groupCount/maxStepCount)*r.intervalSeconds
+		require.True(t, flushed.maxHeldCount <= maxCount, "%d updates are held, expected at most %d", flushed.maxHeldCount, maxCount)
+		require.True(t, flushed.flushDurationSeconds <= 2*minSeconds, "the flush takes %.0f s, expected at most %.0f", flushed.flushDurationSeconds, 2*minSeconds)
 	}
 }
 
