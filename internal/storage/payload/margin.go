@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -25,7 +26,9 @@ type distribution struct {
 	// marginTracker.mutex guards the remaining fields.
 	syncedNodes []uint64
 	// pendingCount is the number of deliveries that are queued or in flight.
-	pendingCount  int
+	pendingCount int
+	// trackedIndex orders the payloads by the end of their Replicate.
+	trackedIndex  uint64
 	readRetryTime time.Time
 }
 
@@ -42,7 +45,8 @@ type marginTracker struct {
 	incomplete     map[Key]*distribution
 	nodeRetryTimes map[uint64]time.Time
 	// newBytes is the size of the payloads that have entered incomplete since the last selectRepairs.
-	newBytes int
+	newBytes     int
+	trackedCount uint64
 }
 
 func newMarginTracker(isReachable func(node uint64) bool) *marginTracker {
@@ -53,7 +57,8 @@ func (m *marginTracker) trackPayload(d *distribution) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !d.hasMargin() {
-		m.incomplete[d.key] = d
+		m.trackedCount++
+		m.incomplete[d.key], d.trackedIndex = d, m.trackedCount
 		m.newBytes += d.encoding.DataBytes
 		syncutil.Notify(m.hasWork)
 	}
@@ -119,15 +124,18 @@ func (m *marginTracker) selectRepairs() map[*distribution][]uint64 {
 		syncutil.Notify(m.hasWork)
 	}
 	repairs, now := map[*distribution][]uint64{}, time.Now()
+	var repairable []*distribution
 	for _, d := range m.incomplete {
-		if d.pendingCount > 0 || now.Before(d.readRetryTime) {
-			continue
+		if d.pendingCount == 0 && !now.Before(d.readRetryTime) && len(m.listCandidates(d, now)) > 0 {
+			repairable = append(repairable, d)
 		}
-		if candidates := m.listCandidates(d, now); len(candidates) > 0 {
-			repairs[d] = candidates
-			if maxBytes -= d.encoding.DataBytes; maxBytes <= 0 {
-				break
-			}
+	}
+	// The oldest go first, so that later uploads cannot prolong a WaitForMargin.
+	slices.SortFunc(repairable, func(left, right *distribution) int { return cmp.Compare(left.trackedIndex, right.trackedIndex) })
+	for _, d := range repairable {
+		repairs[d] = m.listCandidates(d, now)
+		if maxBytes -= d.encoding.DataBytes; maxBytes <= 0 {
+			break
 		}
 	}
 	return repairs
