@@ -124,19 +124,21 @@ func (m *marginTracker) selectRepairs() map[*distribution][]uint64 {
 		syncutil.Notify(m.hasWork)
 	}
 	repairs, now := map[*distribution][]uint64{}, time.Now()
-	var repairable []*distribution
 	for _, d := range m.incomplete {
-		if d.pendingCount == 0 && !now.Before(d.readRetryTime) && len(m.listCandidates(d, now)) > 0 {
-			repairable = append(repairable, d)
+		if d.pendingCount > 0 || now.Before(d.readRetryTime) {
+			continue
+		}
+		if candidates := m.listCandidates(d, now); len(candidates) > 0 {
+			repairs[d] = candidates
 		}
 	}
 	// The oldest go first, so that later uploads cannot prolong a WaitForMargin.
-	slices.SortFunc(repairable, func(left, right *distribution) int { return cmp.Compare(left.trackedIndex, right.trackedIndex) })
-	for _, d := range repairable {
-		repairs[d] = m.listCandidates(d, now)
-		if maxBytes -= d.encoding.DataBytes; maxBytes <= 0 {
-			break
+	compareAges := func(left, right *distribution) int { return cmp.Compare(left.trackedIndex, right.trackedIndex) }
+	for _, d := range slices.SortedFunc(maps.Keys(repairs), compareAges) {
+		if maxBytes <= 0 {
+			delete(repairs, d)
 		}
+		maxBytes -= d.encoding.DataBytes
 	}
 	return repairs
 }

@@ -386,6 +386,28 @@ func TestMergedGroupKeepsAModelThroughTheMergeAndItsRollback(t *testing.T) {
 	require.True(t, expectEntries("1.0002", "2.0001").Successors[2] == 3, "group 2 is not redirected to its new ID")
 }
 
+func TestRollbackToTheInitialModelExemptsNoLaterModel(t *testing.T) {
+	source, directory := newFakeSource(), t.TempDir()
+	source.releaseModel(1, 1)
+	require.Value(runPublisher(source, directory, 0, true))
+	source.rollBack(1, 0)
+	require.Value(runPublisher(source, directory, 0, true))
+	source.releaseModel(1, 0)
+	manifest := require.Value(runPublisher(source, directory, 0, true))
+	require.True(t, len(manifest.Groups) == 0, "a model of too few clients is published: %+v", manifest.Groups)
+}
+
+func TestRestoreWithdrawsTheEntryThatAChildHasFromItsParent(t *testing.T) {
+	source, directory := newFakeSource(), t.TempDir()
+	backup := source.clone()
+	source.releaseModel(1, 1)
+	source.heads = map[uint64][]api.Head{1: {{}}, 2: source.heads[1]}
+	entry := require.Value(runPublisher(source, directory, 0, true)).Groups[0].Entry
+	source.replaceGroups(backup)
+	manifest := require.Value(runPublisher(source, directory, 0, true))
+	require.True(t, api.IsWithdrawn(entry, manifest.Withdrawals), "entry %s is not among the withdrawals %v", entry, manifest.Withdrawals)
+}
+
 func TestDirectoryOfAnotherTaskOrPublisherIsRefused(t *testing.T) {
 	source, directory := newFakeSource(), t.TempDir()
 	source.releaseModel(1, 1)
