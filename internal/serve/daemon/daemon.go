@@ -108,7 +108,8 @@ func (d *daemon) runNode(ctx context.Context) (err error) {
 	serverOptions := server.Options{
 		Verifier: d.verifier, Limits: d.Config.Limits, EnableProfiling: d.Config.HTTP.EnableProfiling, Logger: d.Logger, Registry: d.registry,
 	}
-	if serverOptions.Limits.MaxConnections, err = computeConnectionLimit(d.Config.Limits.MaxConnections, d.Logger); err != nil {
+	serverOptions.Limits.MaxConnections, serverOptions.MaxSocketCount, err = computeConnectionLimits(d.Config.Limits.MaxConnections, d.Logger)
+	if err != nil {
 		return err
 	}
 	if d.certificates != nil {

@@ -29,7 +29,9 @@ func TestConnectionsTakeAtMostQuarterOfMemory(t *testing.T) {
 	defer func(original func() (uint64, error)) { readMemoryLimit = original }(readMemoryLimit)
 	readMemoryLimit = func() (uint64, error) { return 400 * server.MaxConnectionBytes, nil }
 	for maxCount, expected := range map[int]int{20_000: 100, 50: 50} {
-		actual := require.Value(computeConnectionLimit(maxCount, slog.New(slog.DiscardHandler)))
+		actual, socketCount, err := computeConnectionLimits(maxCount, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		require.True(t, socketCount == 2*expected, "max_connections %d allows %d sockets, expected %d", maxCount, socketCount, 2*expected)
 		require.True(t, actual == expected, "max_connections %d became %d, expected %d", maxCount, actual, expected)
 	}
 }

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"errors"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -42,6 +44,19 @@ func parseHelloClass(hello cryptobyte.String) string {
 		}
 	}
 	return string(serverName) + string(protocols)
+}
+
+// isClosedByClient reports whether the input of a result of classifyConnection has ended. It consumes no input.
+func isClosedByClient(connection net.Conn) (isClosed bool) {
+	socket, ok := connection.(*replayingConnection).Conn.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	raw, err := socket.SyscallConn()
+	return err != nil || raw.Control(func(descriptor uintptr) {
+		count, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		isClosed = count == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
+	}) != nil || isClosed
 }
 
 // replayingConnection returns prefix before the input of Conn.

@@ -32,14 +32,17 @@ func areProcessorsBusy() bool {
 // handshakes. While the processors are busy, a new connection therefore waits here, without a goroutine or a TLS state.
 // The queue is a listener that returns the newest, whose caller is surely still waiting. The oldest is closed.
 //
+// The client of a closed connection opens another, which displaces the next from a full queue. Those retries took a
+// quarter of the processor time, so the queue may use every socket that the served connections leave.
+//
 // Connections that ask for the same server name and protocols form a class, and the classes take turns. A small one,
 // such as the CLI's or that of a health probe, therefore never waits for the phones. journal/overload.md has the figures.
 type handshakeQueue struct {
 	// source is the listener whose connections pass through the queue.
-	source     net.Listener
-	maxLength  int
-	isBusy     func() bool
-	recordShed func()
+	source       net.Listener
+	getMaxLength func() int
+	isBusy       func() bool
+	recordShed   func()
 
 	mutex   sync.Mutex
 	changed sync.Cond
@@ -55,8 +58,10 @@ type waitingConnection struct {
 	arrivalTime time.Time
 }
 
-func newHandshakeQueue(source net.Listener, maxLength int, isBusy func() bool, recordShed func()) *handshakeQueue {
-	q := &handshakeQueue{source: source, maxLength: maxLength, isBusy: isBusy, recordShed: recordShed, waiters: map[string][]waitingConnection{}}
+func newHandshakeQueue(source net.Listener, getMaxLength func() int, isBusy func() bool, recordShed func()) *handshakeQueue {
+	q := &handshakeQueue{
+		source: source, getMaxLength: getMaxLength, isBusy: isBusy, recordShed: recordShed, waiters: map[string][]waitingConnection{},
+	}
 	q.changed.L = &q.mutex
 	return q
 }
@@ -96,7 +101,8 @@ func (q *handshakeQueue) addConnection(connection net.Conn, class string) {
 		q.turns = append(q.turns, class)
 	}
 	q.waiters[class] = append(q.waiters[class], waitingConnection{connection, time.Now()})
-	if q.length++; q.length > q.maxLength {
+	q.length++
+	for maxLength := q.getMaxLength(); q.length > maxLength; {
 		q.shedOldest(slices.MaxFunc(q.turns, func(left, right string) int { return len(q.waiters[left]) - len(q.waiters[right]) }))
 	}
 	q.changed.Signal()
@@ -117,8 +123,12 @@ func (q *handshakeQueue) Accept() (net.Conn, error) {
 		for startTime := time.Now(); q.isBusy() && time.Since(startTime) < maxHandshakeInterval; {
 			time.Sleep(processorPollInterval)
 		}
-		if connection := q.takeConnection(); connection != nil {
-			return connection, nil
+		for connection := q.takeConnection(); connection != nil; connection = q.takeConnection() {
+			if !isClosedByClient(connection) {
+				return connection, nil
+			}
+			connection.Close()
+			q.recordShed()
 		}
 	}
 }

@@ -37,7 +37,7 @@ type queueFixture struct {
 
 func startQueue(t *testing.T, maxLength int, isBusy func() bool) *queueFixture {
 	f := &queueFixture{listener: make(pipeListener)}
-	f.queue = newHandshakeQueue(f.listener, maxLength, isBusy, func() { f.shedCount.Add(1) })
+	f.queue = newHandshakeQueue(f.listener, func() int { return maxLength }, isBusy, func() { f.shedCount.Add(1) })
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	for _, listener := range []net.Listener{f.queue, f.queue.getBypass()} {
@@ -126,11 +126,7 @@ func TestHelloClassIgnoresRandomValuesAndToleratesTruncation(t *testing.T) {
 }
 
 func TestBusyServerCompletesQueuedHandshakes(t *testing.T) {
-	pair := require.Value(auth.GenerateAuthority("test"))
-	certificate := require.Value(tls.X509KeyPair(pair.Certificate, pair.Key))
-	f := startServer(t, &fakeCoordinator{}, func(options *Options) {
-		options.TLS, options.isBusy = &tls.Config{Certificates: []tls.Certificate{certificate}}, func() bool { return true }
-	})
+	f := startBusyTLSServer(t, 100)
 	for _, helloDelay := range []time.Duration{0, 2 * helloTimeout} {
 		socket := f.openConnection()
 		time.Sleep(helloDelay)
@@ -141,6 +137,60 @@ func TestBusyServerCompletesQueuedHandshakes(t *testing.T) {
 		require.True(t, r.status == http.StatusOK, "got status %d after a delay of %v", r.status, helloDelay)
 		socket.Close()
 	}
+}
+
+// startBusyTLSServer returns a server that starts only one handshake in each maxHandshakeInterval.
+func startBusyTLSServer(t *testing.T, maxConnectionCount int) *fixture {
+	pair := require.Value(auth.GenerateAuthority("test"))
+	certificate := require.Value(tls.X509KeyPair(pair.Certificate, pair.Key))
+	return startServer(t, &fakeCoordinator{}, func(options *Options) {
+		options.TLS, options.isBusy = &tls.Config{Certificates: []tls.Certificate{certificate}}, func() bool { return true }
+		options.Limits.MaxConnections = maxConnectionCount
+	})
+}
+
+func TestWaitingConnectionsUseTheSocketsThatServedOnesLeave(t *testing.T) {
+	const connectionCount = 40
+	f := startBusyTLSServer(t, connectionCount)
+	errs := make(chan error, connectionCount)
+	for range connectionCount {
+		// The certificate has no host name.
+		connection := tls.Client(f.openConnection().TCPConn, &tls.Config{InsecureSkipVerify: true})
+		go func() { errs <- connection.Handshake() }()
+	}
+	for range connectionCount {
+		require.NoError(t, <-errs)
+	}
+}
+
+func TestNoHandshakeStartsForAClientThatClosedItsConnection(t *testing.T) {
+	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	shedCount := 0
+	queue := newHandshakeQueue(listener, func() int { return 3 }, func() bool { return false }, func() { shedCount++ })
+	defer queue.Close()
+	hello := captureHello("acfl.example.com")
+	var clients []*net.TCPConn
+	for index := range 3 {
+		client := require.Value(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
+		defer client.Close()
+		clients = append(clients, client)
+		require.Value(client.Write(hello))
+		accepted := require.Value(listener.Accept())
+		queue.addConnection(classifyConnection(accepted))
+		if index > 0 {
+			// One client sends a FIN, and one a RST. The read waits for it.
+			require.NoError(t, client.SetLinger(index-2))
+			require.NoError(t, client.Close())
+			require.NoError(t, accepted.SetReadDeadline(time.Time{}))
+			_, err := accepted.Read(make([]byte, 1))
+			require.True(t, err != nil, "the input of client %d continues after its close", index)
+		}
+	}
+	served := require.Value(queue.Accept())
+	defer served.Close()
+	require.True(t, served.RemoteAddr().String() == clients[0].LocalAddr().String() && shedCount == 2,
+		"the queue shed %d connections and returned that of %v, expected 2 and %v", shedCount, served.RemoteAddr(), clients[0].LocalAddr())
 }
 
 func TestRetryAfterGrowsWithOverloadAndRecovers(t *testing.T) {

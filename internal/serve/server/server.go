@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -112,8 +113,11 @@ type Options struct {
 	// Verifier is nil if requests need no token.
 	Verifier *auth.Verifier
 	// TLS is nil for plain text.
-	TLS             *tls.Config
-	Limits          config.Limits
+	TLS    *tls.Config
+	Limits config.Limits
+	// MaxSocketCount bounds the sum of the served connections and of those that wait for their TLS handshake.
+	// The default is twice Limits.MaxConnections.
+	MaxSocketCount  int
 	EnableProfiling bool
 	Logger          *slog.Logger
 	// Registry receives the server's metrics, and is served at /metrics.
@@ -149,6 +153,7 @@ func New(tasks TaskSet, options Options) (*Server, error) {
 	if options.isBusy == nil {
 		options.isBusy = areProcessorsBusy
 	}
+	options.MaxSocketCount = cmp.Or(options.MaxSocketCount, 2*options.Limits.MaxConnections)
 	s := &Server{
 		tasks:              tasks,
 		options:            options,
@@ -202,8 +207,8 @@ func (s *Server) Serve(listener net.Listener) error {
 	if s.options.TLS == nil {
 		return s.serveListener(listener)
 	}
-	// A quarter keeps the sockets well within the limit of open files.
-	queue := newHandshakeQueue(listener, 1+s.options.Limits.MaxConnections/4, s.options.isBusy, func() {
+	getMaxLength := func() int { return max(1, s.options.MaxSocketCount-s.connections.open.Len()) }
+	queue := newHandshakeQueue(listener, getMaxLength, s.options.isBusy, func() {
 		s.metrics.shedHandshakes.Inc()
 		s.retryDelay.recordRefusal()
 	})
