@@ -60,7 +60,36 @@ Commit `edb9d378` ran three times on an AMD EPYC machine, with 2 cores for the n
 | 4,400 | 664 / 736 / 762 | 82 / 67 / 68 |
 | 11,000 | 773 / 770 / 704 | 95 / 71 / 63 |
 
-**That misses 85%, and by more than the earlier runs.** The loss is about the same at four and ten times, so the cost of each shed connection cannot be its main cause, which is unknown.
-So is that of the first run's 7,081 refusals at 900 a second. On another machine, half of the handshakes in the 10 s in which a burst ended were for clients that had left. Checking for a closed connection first is untried.
+**That misses 85%, and by more than the earlier runs.** The loss is about the same at four and ten times, from which I wrongly concluded that shed connections could not be the cause.
 
 A deferred check-in cost 0.45, 0.55 and 0.53 ms at `d4fd5668`, against an aim of 0.3. In a profile the token was 24%, `net/http` and TLS 17%, the scheduler 23%, and the handler 11%.
+
+## Retries of shed connections
+
+Three nodes shared 1 core of a busy machine, with a limit of 20,000 open files, so each queue held 2,500 connections. One run each; at 450 offered a second the goodput was 324.
+
+| Queue | Offered | Goodput | Shed for each unserved client | Accept, classify and close, % of the CPU |
+|---|---|---|---|---|
+| 2,500 | 1,800 | 263 | 4.6 | 23 |
+| Never full | 1,800 | 325 | 1.7 | about 8 |
+| 2,500 | 4,000 | 264 | 2.1 | |
+| **The free sockets, up to 15,000; closed connections skipped** | 4,000 | 334 | 0.8 | |
+
+With the final build, the goodput was 368, 361 and 384 at 550, 2,000 and 5,000 offered. The single generator had only 20,000 open files, which limits its waiting clients.
+
+A full queue closes its oldest connection. That client retries after 0.1 s and displaces the next, so the backoff sets the rate of connections, and the kernel's backlog held 2,000 more, the oldest first.
+Little else is wasted: 98% of the answered check-ins led to an upload, and 2% were refused after their handshake. After a burst, handshakes took 35% of the CPU instead of 16%, for clients that had left.
+The queue now skips those, whose gain was not measured alone. Not accepting would bound the cost for any number of clients, but would shut out the CLI and the health probes too.
+
+**85% is still missed on 2 cores.** Four clusters ran at once on an AMD EPYC machine of 32 cores, each with four generator shards, in three alternating runs. A fixed length of 14,000 stood in for the free sockets.
+
+| Queue | 900 | 1,300 | 4,400 | 11,000 |
+|---|---|---|---|---|
+| 2,500 | 213 / 835 / 968 | 101 / 823 / 964 | 201 / 589 / 618 | 228 / 493 / 488 |
+| 14,000 | 842 / 813 / 889 | 796 / 813 / 1,003 | 672 / 593 / 745 | 376 / 430 / 536 |
+
+That is 84, 73 and 74% at 4,400, and 47, 53 and 53% at 11,000, where the longer queue gains nothing although it sheds 40% fewer connections. The remaining cause is unknown, and may be the measurement:
+the runs nearly saturated the machine, the generators dropped 11 to 31% of the arrivals at 11,000, and one address has only 28,000 ports for each node. Generators on other machines would settle it.
+
+**Refusals below the capacity.** The first run on the fresh machine reproduced them: all four independent clusters collapsed together, with 13,702 `overloaded` at 900 a second, against 0 to 233 in the five later runs.
+No node raised an alarm or replied `unavailable`, so the outlier rule did not act. The machine was slow, presumably from first touching its memory, which is unconfirmed. Discard a fresh machine's first run.

@@ -26,6 +26,9 @@ The p99 of each second was back under 40 ms after 4 s, for a lossy leader, a los
 
 Comparing the same statistic on both sides was wrong. When all nodes began to stall, each crossed the threshold before its peers' reports arrived, and all refused. Peers now report their second-longest delay, and a node compares its fifth.
 
-**Limit.** One lossy link between the leader and a follower leaves the p99 at 549 ms, since each end omits the other as its worst peer.
+**One lossy link** between the leader and a follower left the p99 at 549 ms, since each end omits the other as its worst peer. Refusing would not do: a follower cannot tell that link from a lossy leader.
+The leader now hands over to a voter that reports no such link. In three faults of one run that took 3 to 4 s, and the p99 was then 26, 10 and 22 ms.
+I expected a lossy follower to stall on all links, so that no voter would qualify. But the leader's link is the busiest, and with 1% of loss the leadership moved 8 times in 70 s.
+So a node that has handed over is no such successor for 10 minutes. A lossy follower can still cost one handover for each other voter in that time; at 3% it cost two.
 
 Three runs of `edb9d378` had these p99, in ms: a starved leader 84 / 68 / 81, a lossy leader 23 / 20 / 30, a lossy follower 28 / 16 / 40, and a paused one 30 / 13 / 16. The manual has their medians.

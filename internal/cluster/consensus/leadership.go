@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
+	"github.com/acfl/acfl/internal/cluster/transport"
 )
 
 const (
@@ -211,21 +212,22 @@ func (l *leadership) stepDown(successor uint64) {
 	}
 }
 
-// transferToFastest starts a transfer to the voter with recent contact that reports the lowest latency and stall.
-func (l *leadership) transferToFastest() {
+// transferToFastest starts a transfer to the eligible voter with recent contact that reports the lowest latency and stall.
+func (l *leadership) transferToFastest(isEligible func(transport.LatencyReport) bool) (hasSuccessor bool) {
 	var successor uint64
 	var minLatency time.Duration
 	l.visitLivePeers(func(raftID uint64, progress tracker.Progress) {
 		report := l.options.Transport.GetLatencyReport(extractNodeID(raftID))
 		latency := report.Latency + report.Stall
 		isCurrent := !progress.IsLearner && progress.State == tracker.StateReplicate && l.hasRecentContact(raftID)
-		if isCurrent && (successor == raft.None || latency < minLatency) {
+		if isCurrent && isEligible(report) && (successor == raft.None || latency < minLatency) {
 			successor, minLatency = raftID, latency
 		}
 	})
 	if successor != raft.None {
 		l.raft.TransferLeader(successor)
 	}
+	return successor != raft.None
 }
 
 // updateLeadership starts or ends the leadership context to match status.

@@ -24,6 +24,9 @@ const (
 	wakeUpsPerCheckIn = 4
 	// A score rises in each window as an outlier and falls in any other. A single stall does not reach outlierScore.
 	outlierScore, maxOutlierScore = 5, 10
+	// A leader's links are the busiest, so a follower with a little loss can stall on only the link to each leader.
+	// A node that transfers for that reason is therefore no successor for this many windows, by default 10 minutes.
+	linkStallHoldWindows = 1000
 )
 
 // outlierDetector belongs to the loop.
@@ -34,6 +37,7 @@ type outlierDetector struct {
 
 	stalls                     stallHistory
 	leaderScore, degradedScore int
+	linkStallHoldCount         int
 	// isDegraded makes the node refuse requests, until degradedScore is 0 again.
 	isDegraded bool
 }
@@ -74,7 +78,14 @@ func (d *outlierDetector) finishWindow() {
 	} else {
 		d.alarms.setAlarm(degradedAlarm, "")
 	}
-	report.IsDegraded = d.isDegraded
+	// One stalling link makes neither end an outlier. It delays a follower's requests only while the other end leads.
+	worstPeer := d.stalls.findWorstPeer()
+	isLinkStalling := func(windowCount int) bool {
+		return peers.IsReachable(worstPeer) && !peers.GetLatencyReport(worstPeer).IsDegraded &&
+			isOutlier(d.stalls.computeLinkStall(windowCount, worstPeer), median.Stall, stallMarginTicks)
+	}
+	d.linkStallHoldCount = max(d.linkStallHoldCount-1, 0)
+	report.IsDegraded, report.HasStallingLink = d.isDegraded, d.linkStallHoldCount > 0 || isLinkStalling(reportedStallCount)
 	peers.SetLatencyReport(report)
 
 	d.leaderScore = updateScore(d.leaderScore, report.Latency, leaderMarginTicks)
@@ -83,7 +94,16 @@ func (d *outlierDetector) finishWindow() {
 		d.options.Logger.Warn("transferring leadership because this node is far slower than its peers",
 			"latency", report.Latency, "append_duration", appendDuration, "wake_up_delay", meanWakeUp, "stall", report.Stall,
 			"median_latency", median.Latency, "median_stall", median.Stall)
-		d.leadership.transferToFastest()
+		d.leadership.transferToFastest(func(transport.LatencyReport) bool { return true })
+	} else if d.isLeader() && isLinkStalling(ownStallCount) {
+		isEligible := func(peer transport.LatencyReport) bool {
+			return !peer.HasStallingLink && !peer.IsDegraded && !isOutlier(peer.Latency, median.Latency, leaderMarginTicks)
+		}
+		if d.leadership.transferToFastest(isEligible) {
+			d.linkStallHoldCount = linkStallHoldWindows
+			d.options.Logger.Warn("transferring leadership because the link to a peer stalls", "peer", worstPeer,
+				"stall", d.stalls.computeLinkStall(ownStallCount, worstPeer), "median_stall", median.Stall)
+		}
 	}
 }
 

@@ -24,7 +24,18 @@ func (h *stallHistory) addWindow(delays map[uint64]time.Duration) {
 
 // computeStall returns the longest delay that windowCount windows reach. It omits the worst peer, which can be the cause.
 func (h *stallHistory) computeStall(windowCount int) time.Duration {
-	sums, worstPeer := map[uint64]time.Duration{}, uint64(0)
+	worstPeer := h.findWorstPeer()
+	return h.selectDelay(windowCount, func(peer uint64) bool { return peer != worstPeer })
+}
+
+// computeLinkStall is computeStall for the link to peerID alone.
+func (h *stallHistory) computeLinkStall(windowCount int, peerID uint64) time.Duration {
+	return h.selectDelay(windowCount, func(peer uint64) bool { return peer == peerID })
+}
+
+// findWorstPeer returns the peer with the largest sum of delays, or 0.
+func (h *stallHistory) findWorstPeer() (worstPeer uint64) {
+	sums := map[uint64]time.Duration{}
 	for _, window := range h.windows {
 		for peer, delay := range window {
 			if sums[peer] += delay; sums[peer] > sums[worstPeer] {
@@ -32,10 +43,14 @@ func (h *stallHistory) computeStall(windowCount int) time.Duration {
 			}
 		}
 	}
+	return worstPeer
+}
+
+func (h *stallHistory) selectDelay(windowCount int, isIncluded func(peer uint64) bool) time.Duration {
 	var maxDelays [stallWindowCount]time.Duration
 	for index, window := range h.windows {
 		for peer, delay := range window {
-			if peer != worstPeer {
+			if isIncluded(peer) {
 				maxDelays[index] = max(maxDelays[index], delay)
 			}
 		}

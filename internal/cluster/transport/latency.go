@@ -16,6 +16,9 @@ type LatencyReport struct {
 	Latency, Stall time.Duration
 	// IsDegraded asks the peers to give this node no work that another can do.
 	IsDegraded bool
+	// HasStallingLink is set if the link to one peer that serves clients stalls far more than the others,
+	// or did so when this node recently led.
+	HasStallingLink bool
 }
 
 // pingBody is encoded by encoding/binary. The pong's call ID repeats SendTime.

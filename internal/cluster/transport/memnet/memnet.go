@@ -33,6 +33,7 @@ type Network struct {
 	isolatedHosts      map[string]bool
 	bytesPerSecond     map[link]int
 	hostDelays         map[string]time.Duration
+	linkDelays         map[link]time.Duration
 	listeners          map[string]*listener
 	pipes              map[*pipe]struct{}
 	// healed is closed and replaced by Heal.
@@ -47,6 +48,7 @@ func New(seed uint64) *Network {
 		isolatedHosts:  map[string]bool{},
 		bytesPerSecond: map[link]int{},
 		hostDelays:     map[string]time.Duration{},
+		linkDelays:     map[link]time.Duration{},
 		listeners:      map[string]*listener{},
 		pipes:          map[*pipe]struct{}{},
 		healed:         make(chan struct{}),
@@ -70,6 +72,13 @@ func (n *Network) SetHostDelay(name string, delay time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.hostDelays[name] = delay
+}
+
+// SetLinkDelay adds delay to every later write between the hosts called left and right.
+func (n *Network) SetLinkDelay(left, right string, delay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.linkDelays[link{left, right}], n.linkDelays[link{right, left}] = delay, delay
 }
 
 // PartitionOneWay blocks traffic from the hosts in senders to those in receivers.
@@ -140,7 +149,7 @@ func (n *Network) isBlocked(l link) bool {
 
 // drawDelay requires mutex.
 func (n *Network) drawDelay(l link) time.Duration {
-	return n.hostDelays[l.from] + n.hostDelays[l.to] + n.minDelay + time.Duration(n.random.Int64N(int64(n.maxDelay-n.minDelay)+1))
+	return n.linkDelays[l] + n.hostDelays[l.from] + n.hostDelays[l.to] + n.minDelay + time.Duration(n.random.Int64N(int64(n.maxDelay-n.minDelay)+1))
 }
 
 type host struct {
