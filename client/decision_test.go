@@ -23,6 +23,14 @@ type decisionStep struct {
 	IsWithdrawn, Restarts, LosesPower bool
 }
 
+// syncingStore makes the state that it loads durable, as a FileStore does.
+type syncingStore struct{ faultyStore }
+
+func (s *syncingStore) LoadState() (State, error) {
+	s.durable = s.visible
+	return s.visible, nil
+}
+
 func TestRoundNeverDeploysWorseModel(t *testing.T) {
 	changes := rapid.SampledFrom([]float32{-0.05, -0.004, 0, 0.004, 0.007, 0.007, 0.5})
 	stepGenerator := rapid.Custom(func(t *rapid.T) decisionStep {
@@ -43,7 +51,7 @@ func TestRoundNeverDeploysWorseModel(t *testing.T) {
 
 func (h *harness) runDecisionSteps(steps []decisionStep) error {
 	const bias = "output.bias"
-	initialBias, store := h.cluster.reference.Parameters[bias][0], &faultyStore{}
+	initialBias, store := h.cluster.reference.Parameters[bias][0], &syncingStore{}
 	computeLoss := func(p Parameters) (float32, error) { return 1 + p[bias][0] - initialBias, nil }
 	device := h.newClient(store)
 	deployedLoss, lowestLoss := float32(1), float32(1)

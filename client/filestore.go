@@ -55,6 +55,8 @@ func (s State) computeChecksum() uint32 {
 
 // LoadState implements Store.
 func (s FileStore) LoadState() (State, error) {
+	// A save can have failed, or its process ended, between a rename and this sync. A failing disk must still be readable.
+	_ = atomicfile.SyncDirectory(filepath.Dir(s.Path))
 	state, err := s.loadStateFile()
 	if err == nil {
 		state.Deployed, err = s.loadModelFile()

@@ -51,7 +51,8 @@ type DeployedModel struct {
 
 // Store persists the State of one Client, which is its only user.
 type Store interface {
-	// LoadState returns the zero State if none was saved.
+	// LoadState returns the zero State if none was saved. It should make the state durable if an interrupted SaveState
+	// has not: a round that cannot save deploys the loaded model, which a power failure must not remove afterwards.
 	LoadState() (State, error)
 	// SaveState replaces the state atomically and durably, and must not modify it.
 	// After an error the store may hold either the previous state or the new one.

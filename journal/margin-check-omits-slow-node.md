@@ -23,3 +23,5 @@ A fragment now takes at most four syncs, and the check waits 1.5 s instead of 1 
 up to 30 ms the command succeeded, and from 50 ms the node withdrew from serving (slow-nodes.md), which the command reports.
 
 **Tests.** `TestProbeNamesNodeThatLacksFragments`, `TestMarginKeepsUpWithUploadsWhileAStorageNodeIsSlow`, `TestMarginRecoversUnderContinuousUploadsWhileAStorageNodeIsSlow`.
+
+A batch took its payloads in map order, so one could be passed over twice, and the test with continuous uploads failed in 2 of 26 runs. With the oldest first, 90 of 90 passed.

@@ -65,3 +65,6 @@ at seed 238 (4 nodes, with holes), the removal of node 7 during `add-and-remove+
 Four more runs of that seed passed, as did 80 schedules of 60 s with only that fault and `bit-flip+flapping`.
 
 `TestMarginRecoversUnderContinuousUploadsWhileAStorageNodeIsSlow` failed in 2 of 26 runs. Its clock is simulated, so the cause is an order of goroutines and not the machine's speed.
+
+`TestRoundNeverDeploysWorseModel` found a model that was saved without its sync, loaded after a restart, deployed, and then lost with the power. No client can tell that state from a durable one, so a store must now sync when it loads, and the test's store does.
+An independent check (by a model) found the new test as strict as a client can satisfy, and the same hole in Java, which got the same fix. No test fails if either sync is removed. Python's SQLite file probably has a narrower window, which was not tested.

@@ -63,7 +63,20 @@ Untried: reads that skip the flush, and an interval that follows the processors'
 4. Was run 3 slow because of a regression?
 5. Does deferral keep the latency with 7 nodes, when the load obeys it?
 
-The cluster is the same: 12 nodes and 6 load machines.
+The cluster is the same: 12 nodes and 6 load machines. All 240 groups had 12 distinct bases.
+
+| Commit | Nodes up | Load | Uploads a second | p99, s | Refusals | Sent, MB/s a node |
+|---|---|---|---|---|---|---|
+| `73fa097d` | 12, for 210 s | 667 | 666 | 1.6 | 0 | 150 to 240 |
+| | 8, for 200 s | 667 | 664 | 2.2 | 5,250 | 260 to 410 |
+| | 7, for 155 s | 725 asks, obeying deferrals | 514 | 8.8 | 37,610 | 270 to 370 |
+
+- **No regression** explains run 3: this commit contains it. The stall after a restart was not reproduced. [Stored bases](stored-bases.md) remove its likely cause.
+- My guess that complete aging would halve the downloads was wrong. A difference from a day-old base is 1.2 MB, and the earlier 0.66 came from the few groups that had moved least.
+- With 8 nodes, nearly all refusals came in the last 30 s, while three VMs lost 3 cores each to other tenants.
+- The run with 7 nodes was not verified: the benchmark took a refused download for a redirect. Acknowledged equalled applied. It led to the [limit on invitations](congestion-limit.md).
+- Spikes of the p99 to 9 s at a steady median were one starved load machine. Compare the shards' reports before suspecting the nodes.
+- An idle cluster's backup ran at 125 MB/s in 80 MB of memory, until it had filled its destination of 24 GB.
 
 # The third cluster
 
@@ -74,3 +87,60 @@ The cluster is the same: 12 nodes and 6 load machines.
 8. Do 24 nodes carry 1.8 times the load?
 
 It has 12 nodes, 8 load machines and one for the backup. The 24 nodes and further load machines are added only for the last question.
+
+## Twelve nodes for 25 minutes, at `609dede8`
+
+All 973,404 acknowledged updates were applied. Two of the 8 load machines lost 2 to 3 cores to other tenants, so the p99 is given with and without them.
+
+| Seconds | Case | Uploads a second | Median second's p99, s | Without those two | Refusals |
+|---|---|---|---|---|---|
+| 30 to 200 | All up | 663 | 9.6 | 0.6 | 0 |
+| 200 to 550 | A backup | 668 | 2.6 | 0.6 | 220 |
+| 555 to 800 | A zone is destroyed | 670 | 4.4 | 2.0 | 55,837 |
+| 900 to 1,400 | It is rebuilt | **608** | **15** | **12** | 566,683 |
+
+Stored bases cut `encode_body` from 211 to 41 MB/s, and the whole bases from 6% to 0.04%. Three of the four nodes were rebuilt after 13 minutes, and the last after 15, of which 3 had no load.
+
+**The backup failed**, when its node was destroyed. It had reached only about 30 MB/s, since it read four chunks and then wrote them. It now reads 16 ahead.
+
+**The rebuild's flush starved the largest groups.** A node that rejoins asks for a flush, which makes all 240 groups urgent, in the order of their wait. For ten epochs the largest groups got no step, and 75,000 updates were held instead of 27,000.
+The epochs that then took them lasted over 20 s, and the limit on uploads fell to 263 a second. A flush and a lack of space now take turns: in `schedule_test.go` the peak falls from 51,022 to 30,326, and the flush takes 140 s instead of 110.
+
+## The same cluster for 22 minutes, at `4fd4acaf`
+
+It had both fixes, and 6 load machines without the starved two. The load began a minute after a restart of all nodes. All 828,646 acknowledged updates were applied.
+
+| Seconds | Case | Uploads a second | Median second's p99, s | Refusals |
+|---|---|---|---|---|
+| 30 to 210 | A backup's epochs | **589** | **9.7** | 164,107 |
+| 210 to 410 | It streams | 665 | 1.1 | 642 |
+| 412 to 590 | A zone is destroyed as well | **537** | **27** | 268,707 |
+| 590 to 1,080 | It is rebuilt, and the backup ends | 637 | 1.9 | 288,536 |
+| 1,080 to 1,320 | The rebuild alone | 669 | 0.7 | 1,143 |
+
+The backup had 39 GB and took 17 minutes, so 16 reads gave no clear gain under this load. The zone was rebuilt between 12 and 13 minutes after its start, of which the last had no load.
+A backup's epochs take no later update, so 72,000 were held after ten of them. Its retained models then left the disks at 21.7 of 24 GB.
+The faults overlapped differently in the two runs, so they do not show the gain of the turns by itself.
+
+## Seven nodes with deferrals, at `4fd4acaf`
+
+With 725 asks a second, 357 were acknowledged at a p99 of 2.5 s, with 115 refusals in 165 s. Before the limit on invitations it was 514 at 8.8 s, with 37,610.
+The rate held near 480 until a stall of unknown cause, fell to about 90 for 15 s, and needed 45 s to return to 400. So the limit still gives up throughput after a stall.
+
+## 24 nodes at 1,200 a second, at `609dede8`
+
+| Nodes up | Uploads a second | p99, s | Epoch, s | Sent, MB/s a node |
+|---|---|---|---|---|
+| 24, of which three lost over 4 cores to other tenants | 921 | 44 | 24 | 40 to 205 |
+| The other 21 | 1,124 | 25 | 27 | 100 to 240 |
+
+Both were verified, and both held 1,200 a second for their first 90 s. **The links were half idle. The limit is that an epoch waits for its slowest owner.**
+Other VMs were starved in turn, and each one that fell behind cost an attempt. Once epochs exceed 20 s the cluster refuses uploads, and their retries come in waves. With more nodes, one is slow more often.
+Link probes between all pairs also took 300 MB/s in the first run, and 78 in the second.
+
+Untried, in the order of their expected gain:
+
+1. Publish the groups whose owners have finished, and hold the others' updates for the next epoch.
+2. Bound an epoch's updates by holding the rest, and refuse uploads only for a lack of disk space.
+3. Let a backup's epochs take later updates of the groups that it has already captured.
+4. Probe only the links of suspected nodes.

@@ -18,6 +18,12 @@ record DeploymentStore(StateDirectory directory) {
     if (content == null) {
       return null;
     }
+    try {
+      // A save can have failed, or its process ended, between its rename and this sync.
+      StoredFile.syncDirectory(directory.getPath());
+    } catch (IOException ignored) {
+      // A failing disk must still be readable.
+    }
     TensorFile file = TensorFile.parseBody(content.body());
     double excess = Double.parseDouble(file.getMetadata("excess"));
     return new Deployment(Model.parseFile(task, file), file.getMetadata("entry"), excess);
