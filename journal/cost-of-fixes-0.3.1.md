@@ -140,6 +140,6 @@ Without loss reports, seed 1:
 | `languages`, nightly | 19 | 18 | 17 | 0.181 | 0.422 | 1.25 | 1.25 |
 
 Without reports, `languages-topical` recovers 15 in 2 of 5 seeds, and eebbc11 16 in all 5. The language that no longer counts as recovered, Italian or French, has a gap of 0.00 or 0.01,
-so topics have probably taken some of its clients. The mean gap is lower in all 5. The change stays, because the [old bug](foreign-clients.md) served a community worse than local training.
+so topics have probably taken some of its clients. The mean gap is lower in all 5. The change stays, because the [old bug](bugs/foreign-clients.md) served a community worse than local training.
 
 At 77a65a3, all 28 runs, with and without reports, gave the same figures as at 8bd7d99.

@@ -102,14 +102,14 @@ The ledger's reserve assumed two write-ahead logs. Pebble has six, of 35 MiB eac
 
 ## What is not guaranteed
 
-- The reserve assumes epochs of 20 s. A longer one may release more models: up to twice the bytes at 50 groups. That still fits unless the blobs are whole copies. [A later measurement](long-epoch-exceeds-reserve.md) has an expected failure.
+- The reserve assumes epochs of 20 s. A longer one may release more models: up to twice the bytes at 50 groups. That still fits unless the blobs are whole copies. [A later measurement](bugs/long-epoch-exceeds-reserve.md) has an expected failure.
 - Merges and splits have no reserve. The reviewer's are dropped if their blobs cannot be stored; an operator's are repeated.
 - A seed that changes its owner between attempts, or whose owner restarts, is stepped again and leaves a second set of blobs.
   `TestReserveCoversEpochWhoseOwnerRestarts` is an expected failure: on one node with little more than the reserve, about 10 crashes before a private release is committed fill the disk.
   The epoch and its acknowledged update then stay unpublished until the disk grows.
   Two fixes were rejected without an implementation. A node cannot delete an earlier attempt's blobs, because it cannot tell whether a `Publish` that names them is about to commit.
   Repeating the same noise needs a stored key, whose reader could subtract the noise, and the order of a sum would still change the blobs.
-  A leader could now [fence the earlier attempts](stalled-task-blocks-voting.md) and then have their blobs deleted. That was not built: a later attempt can write the same digest,
+  A leader could now [fence the earlier attempts](bugs/stalled-task-blocks-voting.md) and then have their blobs deleted. That was not built: a later attempt can write the same digest,
   so a delayed deletion could remove a published blob unless each record named its attempt.
 
 ## Membership changes on full disks

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Without loss reports, personal vocabularies left one community about 20 groups, despite [the rule on features](sparse-features-fragment-community.md).
+Without loss reports, personal vocabularies left one community about 20 groups, despite [the rule on features](bugs/sparse-features-fragment-community.md).
 Logs of each search showed that the evidence was there: 30 small partitions that overlap as random sets do. Three things let tokens through.
 
 - The rule exempted a predicted gain above 0.1. The median token has 0.09, and a search selects the most overestimated of 512.

@@ -118,5 +118,5 @@ Two runs used five VMs of 2 cores, with `initial_seeds = 24`:
 ## Open
 
 With a tenth of the scaled noise (`-clients 500 -epsilon 22000 -cohort-stride 1 -seed 2`), the dialect of 50 clients ended at 3.766, against 3.693 under its parent's model.
-It was overfitting: see [private-dialect-overfits.md](private-dialect-overfits.md). Nightly participation and neural language models are not measured.
+It was overfitting: see [private-dialect-overfits.md](bugs/private-dialect-overfits.md). Nightly participation and neural language models are not measured.
 A small dialect is best with a smaller step than a small language, by about 0.01. An annealed step rises again only if the group grows, so it follows a drift slowly.

@@ -29,4 +29,4 @@ The factor is now bounded by the two groups' masses. The other limits are unchan
 
 An independent review (a model) found that it had lost the input `{}`, and that its key without a `kid` had gained a malformed neighbor. Both original inputs are back, with their messages.
 Each must now name its file and cause in a warning at a start and in the error of a reload, and the key's token must be refused.
-One assertion is not restored: that these two files prevent a start. They are well-formed revocations, and that refusal [was a bug](revocation-prevents-start.md).
+One assertion is not restored: that these two files prevent a start. They are well-formed revocations, and that refusal [was a bug](bugs/revocation-prevents-start.md).

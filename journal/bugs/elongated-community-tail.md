@@ -1,6 +1,6 @@
 # The tail of an elongated community filled a dialect's group
 
-Found by the developers (models) in a replay of a million clients: K7 and K32. [Rare dialects](rare-dialects.md#an-elongated-community) has the earlier attempts.
+Found by the developers (models) in a replay of a million clients: K7 and K32. [Rare dialects](../rare-dialects.md#an-elongated-community) has the earlier attempts.
 
 - **How it showed.** In a synthetic copy, a dialect's group held its 24 clients and 50 of an unrelated community.
 - **Cause.** A group had boundaries only against the two nearest larger groups and the largest.

@@ -4,7 +4,7 @@
 
 **Symptom.** The mean update of Flower clients that call `optimizer.step(closure)` lowered the tokens that they have.
 
-**Cause.** The floor of the [second moments](adam-clients.md) was set before the step, when a closure has not yet computed the gradients. Such an optimizer was therefore not prepared.
+**Cause.** The floor of the [second moments](../adam-clients.md) was set before the step, when a closure has not yet computed the gradients. Such an optimizer was therefore not prepared.
 
 **Fix.** The hook wraps the closure, and sets the floor after it.
 

@@ -27,6 +27,6 @@ Counting every random training without `backward` as noisy separated ordinary Nu
 
 **Why the default cannot be complete.** Two cases of the test were compared on a real node with noise-free clients: `ConstantSeedClient` with one that adds a stored correction, as SCAFFOLD does,
 and `RandomizedResponseClient` with stochastic sign compression. Each pair returned equal arrays in all five trainings, so only the application's intent differs.
-The one rule that covers every case gives all clients the direction of training, which [splits communities by size](flower-signature.md).
+The one rule that covers every case gives all clients the direction of training, which [splits communities by size](../flower-signature.md).
 
 **Tests.** `test_undetected_noise_is_not_bypassed` and the [low-rank case](low-rank-compression-counted-as-noise.md) of `test_residual_of_error_feedback_is_not_noise` pass with that argument, and are expected failures without it.

@@ -40,7 +40,7 @@ That looked like an overshoot to remove. Each row is one run of that case.
 | The limit on singular values widens up to 10 times instead of 4 | 0.159 |
 | The limit on rows does | 0.155 |
 
-So shorter steps lose, as in [trust-region.md](trust-region.md). Twice the momentum gained nothing on `languages-topical` (0.096), and is close to the value that loses.
+So shorter steps lose, as in [trust-region.md](../trust-region.md). Twice the momentum gained nothing on `languages-topical` (0.096), and is close to the value that loses.
 The wider row limit is the best lead. Nothing was changed: one run cannot tell it from noise, and that limit exists for neural models, on which it was not run.
 
 With the defaults, which now include pacing, the three seeds are 0.007, 0.005 and 0.001 above 0.3.1 on nightly `languages`, and 0.004, 0.007 and 0.007 on `languages-topical`.

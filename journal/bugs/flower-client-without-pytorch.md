@@ -14,7 +14,7 @@ An evaluation that raises on empty held-out data is no regression. In 0.3.0 it e
 ## Open
 
 Without PyTorch, only the result of `fit` depends on the training data, and it also depends on the number of steps. Two more uses of it were tried with `compare_flower_signatures.py`
-([method](flower-signature.md), one seed). The size effect is 0.40 for its unit direction and 0.03 for finite differences.
+([method](../flower-signature.md), one seed). The size effect is 0.40 for its unit direction and 0.03 for finite differences.
 
 - **K22.** The direction of `fit`, times the held-out slope along it, has a size effect of 0.37, so it would exchange merged communities for K38. Expected failure: `test_signature_follows_training_data`.
 - **K38.** The change divided by the square root of the example count has 0.49. Expected failure: `test_signature_without_evaluation_does_not_depend_on_amount_of_data`.

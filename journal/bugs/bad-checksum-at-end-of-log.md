@@ -29,7 +29,7 @@ Failing without the fix: `TestBadChecksumWaitsForPeersThatIntersectEveryMajority
 
 The independent reviewer `check-docs` (a model) pointed out that the wait after a torn write in a recycled WAL breaks the promise that a majority on intact disks
 restarts. The store now deletes a WAL instead of reusing it, so only zeros or the file's end follow a torn write (`TestNewWALHasNoEarlierContent`, which fails
-without that). Each fsync then also extends the file; [the benchmark](cost-of-fixes-0.3.1.md) includes that.
+without that). Each fsync then also extends the file; [the benchmark](../cost-of-fixes-0.3.1.md) includes that.
 
 **Open for a log of 0.3.0,** which reused its files. A sector of old bytes at the end cannot be told from a damaged one, so after a power loss directly before the upgrade a bare majority of an odd cluster can wait.
 Taking it for a torn tail would lose acknowledged updates again. `TestTornWriteInRecycledWALIsNoBadChecksum` is an expected failure.

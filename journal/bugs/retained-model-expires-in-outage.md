@@ -8,7 +8,7 @@ and took 5 rounds to fall below the 0.30 of local-only training. With paused rel
 **Cause.** The community gets its retained model until it has a group and a release of its own again. `stepCoverage` drops that model after `retire_after_s` of task time, even if no release was possible in that time.
 
 **Attempt, not kept.** The limit was extended by twice `Pool.MeasureOutage`, and did not apply while the successor was paused. Both cases of the test passed, and on 3 nodes the error stayed at 0.15 or below.
-But [security.md](../docs/security.md) promises that a retained model and its centroid last at most `retire_after_s`, and `TestFoldedModelIsNotServedIfWithdrawnUnprovenOrExpired` failed.
+But [security.md](../../docs/security.md) promises that a retained model and its centroid last at most `retire_after_s`, and `TestFoldedModelIsNotServedIfWithdrawnUnprovenOrExpired` failed.
 No fix can both serve that model and delete it, so the limit on retention stays.
 
 **Test.** `TestMergedCommunityKeepsTrainedModelThroughOutageOrPause`, an expected failure.

@@ -11,7 +11,7 @@ that is not weight decay or momentum is noise. Without PyTorch's `backward`, two
 
 | Option | Verdict |
 |---|---|
-| Always use the result of `fit` | It splits communities by size ([size effect](flower-signature.md) 0.46 against 0.02). |
+| Always use the result of `fit` | It splits communities by size ([size effect](../flower-signature.md) 0.46 against 0.02). |
 | Compare two recordings | Not built: it misses noise from a seed that is set for each round. |
 | Any change but weight decay is noise | The first version. An optimizer of the client's own with momentum, as Keras has, would count as noise from its second signature on. |
 

@@ -1,6 +1,6 @@
 # Raft's ticker could crash the race detector (K62)
 
-**Found by** the developers; [the cause](verification.md#a-crash-of-the-race-detector) is two goroutines that each run an expired timer of one `synctest` bubble.
+**Found by** the developers; [the cause](../verification.md#a-crash-of-the-race-detector) is two goroutines that each run an expired timer of one `synctest` bubble.
 
 **Fix.** A goroutine that always waits on the ticker forwards its ticks to the Raft loop (`syncutil.StartTicker`).
 

@@ -20,7 +20,7 @@ Skipping the slow node was rejected, because a success would no longer show that
 A fragment now takes at most four syncs, and the check waits 1.5 s instead of 1 s, which covers the syncs that the default election timeout allows.
 
 **Limit.** The check still fails if a node's disk or link carries less than the uploads. On three processes with delayed writes, the old symptom no longer appeared even without the fix:
-up to 30 ms the command succeeded, and from 50 ms the node withdrew from serving (slow-nodes.md), which the command reports.
+up to 30 ms the command succeeded, and from 50 ms the node withdrew from serving (../slow-nodes.md), which the command reports.
 
 **Tests.** `TestProbeNamesNodeThatLacksFragments`, `TestMarginKeepsUpWithUploadsWhileAStorageNodeIsSlow`, `TestMarginRecoversUnderContinuousUploadsWhileAStorageNodeIsSlow`.
 

@@ -15,7 +15,7 @@ A median over directions needs each delta until the release, and a group keeps o
 `TestRegressionOverReleasesDoesNotIsolateUpdate` is an expected failure: from the served models alone, it recovers the delta of one of 16 clients with a cosine of 1.00.
 
 **A colluding fifth (K41)** cannot be excluded by any sample that it can fill: `n` unanimous reports are all false with a probability of 0.2ⁿ. Certainty needs the votes of two fifths of a group for each release.
-The quorum only sets the rate; [release-check.md](release-check.md) has its price.
+The quorum only sets the rate; [release-check.md](../release-check.md) has its price.
 
 **The approximate dominance bound (K42).** The exact norm of a client's several deltas needs one model-sized vector for each slot, 16 for each group.
 Bounding it by the parallel case against the measured sum passed 40 random histories. It was not kept: it leaves the limit by rows as it is, and overstates a client with `k` orthogonal deltas `k` times, which delays releases.

@@ -53,7 +53,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K43 | An erased signature stays in a checkpoint | Partly fixed; open for state of 0.3.0 | [erased-signature-remains.md](erased-signature-remains.md), [legacy-signature-after-setting-change.md](legacy-signature-after-setting-change.md). `TestErasureRemovesLegacyCoverageOfReleasedGroup` |
 | K44 | Private task: cache latency, exact counts, refunded windows | Partly fixed; open | [The refund is fixed within a cluster, and the counts are no bug](restore-refunds-advanced-windows.md). Latency: `TestPrivateModelCacheDoesNotRevealRequestedDifference` |
 | K45 | Certificates and tokens cannot be revoked singly | Fixed for certificates, with limits | For a [removed member](removed-member-certificate.md) and a [replaced machine](replaced-machine-certificate.md). Tokens and a blocked client's downloads are as documented |
-| K46 | The disk reserve does not cover every epoch | Open | [Repeated restarts of an owner fill the disk](disk-space.md#what-is-not-guaranteed): `TestReserveCoversEpochWhoseOwnerRestarts`. [A merge without space is now rejected](suspended-task-blocks-the-cluster.md). [Long epochs](long-epoch-exceeds-reserve.md): `TestReserveCoversLongEpoch` |
+| K46 | The disk reserve does not cover every epoch | Open | [Repeated restarts of an owner fill the disk](../disk-space.md#what-is-not-guaranteed): `TestReserveCoversEpochWhoseOwnerRestarts`. [A merge without space is now rejected](suspended-task-blocks-the-cluster.md). [Long epochs](long-epoch-exceeds-reserve.md): `TestReserveCoversLongEpoch` |
 | K47 | Membership changes fill full disks | Not reproduced | 5 nodes with 15 to 30 MiB free removed a member, after an addition or with a node down (3 runs). They kept their quorum, with all updates applied. In the worst run the command timed out after 120 s, although the member was removed; that took 75 epochs and 3 MiB |
 | K48 | A new base model restarts every group, and some clients change their group | Restart: no bug. Changes: limit | acfl cannot tell whether a parameter has kept its meaning. [A staged rollout](staged-rollout-mixes-groups.md) is fixed. In one run of `dialects-hard` on 3 nodes, all 30 communities kept their group IDs. Of 12,000 clients, 89 left their community's group and lost 0.18 nats, and 57 joined it and gained 0.20. So 1.5% were misassigned, against 1.3% before. They were not compared with local-only training |
 | K49 | A reset drops acknowledged updates | Now reported; impossible to avoid | [The honest part cannot be taken out of a diverged sum](reset-drops-updates.md) |
@@ -65,15 +65,15 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K55 | Flower clients of 0.2.0 and 0.3.0 get separate groups | Impossible in a client | [Both signatures are released, and differ](flower-client-without-pytorch.md) |
 | K56 | A restore with an earlier clock lowers versions | Fixed within a cluster | [restore-with-earlier-clock.md](restore-with-earlier-clock.md). Impossible in another cluster, which has only the backup and its clock |
 | K57 | Java resends an upload that a proxy refuses | Fixed | [java-refusal-before-body.md](java-refusal-before-body.md) |
-| K58 | A restarted node blocks an election; slow disks refuse in turn | Partly fixed; open | [Fixed unless no voter can copy the former leader's entries](compacted-log-blocks-election.md): `TestUncommittedMembershipChangeOfRestartedLeaderDoesNotBlockElection`. Slow disks, [after a failed attempt](slow-disk.md): `TestNodesWithFsyncsOverOneSecondStayReadyUnderLoad` |
+| K58 | A restarted node blocks an election; slow disks refuse in turn | Partly fixed; open | [Fixed unless no voter can copy the former leader's entries](compacted-log-blocks-election.md): `TestUncommittedMembershipChangeOfRestartedLeaderDoesNotBlockElection`. Slow disks, [after a failed attempt](../slow-disk.md): `TestNodesWithFsyncsOverOneSecondStayReadyUnderLoad` |
 | K59 | A failed restore keeps its blobs; an update after the end | Fixed | [The end](lagging-task-end.md), [the blobs](failed-restore-keeps-blobs.md), and [those of a node that stops](stopped-restore-keeps-blobs.md) |
-| K60 | A repeated epoch attempt draws noise again | No bug | [No client sees the unpublished draw](privacy.md) |
+| K60 | A repeated epoch attempt draws noise again | No bug | [No client sees the unpublished draw](../privacy.md) |
 | K61 | Documented platforms were never run | Open, no test | CUDA, macOS, Android, systemd, Docker, a kubelet and the real `flwr` have no recorded run |
 | K62 | The race detector crashes on expired timers | Cause removed | [raft-ticker-under-race-detector.md](raft-ticker-under-race-detector.md). The crash itself was not reproduced |
 | K63 | `acfl verify` has gaps | Partly fixed; open, no test | [It sends packed updates](verify-packed-and-slow-reads.md), but knows no change of the base model, and cannot tell a repeated buffer from momentum |
-| K64 | Checkers were loosened | Partly restored | [`communities` is stricter again](weakened-tests.md). `reads` and `releases` were not examined |
+| K64 | Checkers were loosened | Partly restored | [`communities` is stricter again](../weakened-tests.md). `reads` and `releases` were not examined |
 | K65 | No fault audit of the final code on real machines | Open, no test | This round's histories ran on one machine, with up to 12 nodes |
-| K66 | Flaky tests were changed until they passed | Partly restored | [The split test asserts its trials, and the alignment test stays pooled](weakened-tests.md). The private split's retries and the larger inputs were not examined |
+| K66 | Flaky tests were changed until they passed | Partly restored | [The split test asserts its trials, and the alignment test stays pooled](../weakened-tests.md). The private split's retries and the larger inputs were not examined |
 | K67 | Planted bugs can escape | Open, no test | [None escaped in 3 runs of 19 cases](leads-that-are-no-bugs.md), which is too few to bound the rate |
 | K68 | The in-memory disk deadlocks | Fixed | [memory-disk-deadlock.md](memory-disk-deadlock.md) |
 | K69 | `acfl verify` fails on a correct cluster | Fixed | [verify-packed-and-slow-reads.md](verify-packed-and-slow-reads.md) |
