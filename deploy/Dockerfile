@@ -1,4 +1,4 @@
-# Build from the repository root: docker build --file deploy/Dockerfile --tag acfl:0.3.1 .
+# Build from the repository root: docker build --file deploy/Dockerfile --tag acfl:0.4.0 .
 FROM --platform=$BUILDPLATFORM docker.io/library/golang:1.26 AS build
 ARG TARGETARCH
 ENV CGO_ENABLED=0 GOARCH=$TARGETARCH

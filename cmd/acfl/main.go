@@ -14,7 +14,7 @@ import (
 )
 
 // version is the newest entry of CHANGELOG.md.
-const version = "0.3.1"
+const version = "0.4.0"
 
 func main() {
 	root := newRootCommand()

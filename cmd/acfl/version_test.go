@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -13,12 +14,13 @@ func TestVersionIsConsistent(t *testing.T) {
 		"CHANGELOG.md":                  `(?m)^## (\d\S*)`,
 		"clients/python/pyproject.toml": `(?m)^version = "(.*)"`,
 		"deploy/Dockerfile":             `--tag acfl:(\S+)`,
-		"deploy/README.md":              `--tag acfl:(\S+)`,
+		"deploy/README.md":              `(?s)--tag acfl:(\S+).*/etc/acfl" acfl:(\S+)`,
 		"deploy/helm/acfl/Chart.yaml":   `(?m)^version: (\S+)`,
 		"deploy/helm/acfl/values.yaml":  `image: acfl:(\S+)`,
 	} {
 		content := string(require.Value(os.ReadFile("../../" + path)))
-		if match := regexp.MustCompile(pattern).FindStringSubmatch(content); match == nil || match[1] != version {
+		match := regexp.MustCompile(pattern).FindStringSubmatch(content)
+		if match == nil || slices.ContainsFunc(match[1:], func(group string) bool { return group != version }) {
 			t.Errorf("the first match of %s in %s is %q, expected version %s", pattern, path, match, version)
 		}
 	}

@@ -6,7 +6,7 @@ replicas: 4
 zones: []
 
 # Build it with deploy/Dockerfile.
-image: acfl:0.3.1
+image: acfl:0.4.0
 initImage: docker.io/library/busybox:1.37
 imagePullSecrets: []
 
