@@ -68,15 +68,15 @@ type peerCall struct {
 }
 
 // callPeers makes the calls in parallel and adds the nodes that fail to failed.
-func (d *driver) callPeers(ctx context.Context, method transport.Method, calls []peerCall, failed suspects, timeout time.Duration) error {
+func (d *driver) callPeers(ctx context.Context, method transport.Method, calls []peerCall, failed suspects, timeout time.Duration) (nodeDurations, error) {
 	return d.callCurrentPeers(ctx, method, calls, failed, timeout, func(uint64) bool { return true })
 }
 
 // callCurrentPeers is callPeers that also cancels the call of a node once isCurrent returns false for it.
-func (d *driver) callCurrentPeers(ctx context.Context, method transport.Method, calls []peerCall, failed suspects, timeout time.Duration, isCurrent func(node uint64) bool) error {
+func (d *driver) callCurrentPeers(ctx context.Context, method transport.Method, calls []peerCall, failed suspects, timeout time.Duration, isCurrent func(node uint64) bool) (nodeDurations, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	errs := make([]error, len(calls))
+	errs, durations, startTime := make([]error, len(calls)), make([]time.Duration, len(calls)), time.Now()
 	var running sync.WaitGroup
 	for index, call := range calls {
 		ctx, cancel := context.WithCancelCause(ctx)
@@ -85,6 +85,7 @@ func (d *driver) callCurrentPeers(ctx context.Context, method transport.Method, 
 			if errs[index] = transport.CallProto(ctx, d.Transport, call.node, method, call.request, call.reply); errs[index] != nil {
 				errs[index] = cmp.Or(context.Cause(ctx), errs[index])
 			}
+			durations[index] = time.Since(startTime)
 		})
 		running.Go(func() {
 			for syncutil.Sleep(ctx, lagPollInterval) {
@@ -95,17 +96,19 @@ func (d *driver) callCurrentPeers(ctx context.Context, method transport.Method, 
 		})
 	}
 	running.Wait()
+	finished := nodeDurations{}
 	for index, call := range calls {
+		finished[call.node] = max(finished[call.node], durations[index])
 		if errs[index] != nil {
 			failed[call.node] = time.Now()
 			errs[index] = fmt.Errorf("%s on node %d: %w", method.Name, call.node, errs[index])
 		}
 	}
-	return errors.Join(errs...)
+	return finished, errors.Join(errs...)
 }
 
 // sumSlices returns the worker of each ingress.
-func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates []uint64, timeout time.Duration) (map[uint64]uint64, error) {
+func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates []uint64, timeout time.Duration) (map[uint64]uint64, nodeDurations, error) {
 	workers := map[uint64]uint64{}
 	var calls []peerCall
 	// Every request waits for the leader, so it rebuilds a slice only if no other node can.
@@ -121,12 +124,13 @@ func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates 
 		workers[ingress] = worker
 		calls = append(calls, peerCall{worker, request, &epochpb.SumSliceReply{}})
 	}
-	return workers, d.callPeers(ctx, methodSumSlice, calls, d.suspectWorkers, timeout)
+	durations, err := d.callPeers(ctx, methodSumSlice, calls, d.suspectWorkers, timeout)
+	return workers, durations, err
 }
 
 // advanceSeeds returns the owners' combined replies. The first attempt does not wait for an owner that falls behind the cluster:
 // its disk is probably slow, and the timeout plus a second attempt can exceed capacity.StallTimeout.
-func (d *driver) advanceSeeds(ctx context.Context, seedsByOwner map[uint64][]uint64, template *epochpb.AdvanceSeedsRequest, timeout time.Duration, isFirstAttempt bool) (*epochpb.AdvanceSeedsReply, error) {
+func (d *driver) advanceSeeds(ctx context.Context, seedsByOwner map[uint64][]uint64, template *epochpb.AdvanceSeedsRequest, timeout time.Duration, isFirstAttempt bool) (*epochpb.AdvanceSeedsReply, nodeDurations, error) {
 	var calls []peerCall
 	var replies []*epochpb.AdvanceSeedsReply
 	for owner, seeds := range seedsByOwner {
@@ -135,8 +139,8 @@ func (d *driver) advanceSeeds(ctx context.Context, seedsByOwner map[uint64][]uin
 		reply := &epochpb.AdvanceSeedsReply{}
 		calls, replies = append(calls, peerCall{owner, request, reply}), append(replies, reply)
 	}
-	err := d.callCurrentPeers(ctx, methodAdvanceSeeds, calls, d.suspectOwners, timeout, func(owner uint64) bool {
+	durations, err := d.callCurrentPeers(ctx, methodAdvanceSeeds, calls, d.suspectOwners, timeout, func(owner uint64) bool {
 		return !isFirstAttempt || slices.Contains(d.Capacity.SelectWorkers(template.Voters), owner)
 	})
-	return combineReplies(replies), err
+	return combineReplies(replies), durations, err
 }

@@ -18,8 +18,6 @@ const (
 	persistentFailureDuration = 10 * time.Second
 	// transferDuration extends the timeout of the owners, whose sums and blobs yield the links to uploads.
 	transferDuration = 6 * time.Second
-	// The phases of an attempt that takes slowEpochDuration are logged.
-	slowEpochDuration = 3 * time.Second
 	// A busy node processes at least minWorkBytesPerSecond of payloads and of stepped models.
 	minWorkBytesPerSecond = 64 << 20
 )
@@ -90,8 +88,8 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 		return errors.New("no voter is available")
 	}
 	candidates, owners := d.selectCandidates(d.Capacity.SelectWorkers(available), d.Capacity.SelectOwners)
-	sumTime := time.Now()
-	workers, err := d.sumSlices(ctx, sealed, candidates, timeout)
+	timer := newPhaseTimer()
+	workers, sumDurations, err := d.sumSlices(ctx, sealed, candidates, timeout)
 	if err != nil {
 		return err
 	}
@@ -105,24 +103,22 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 		samples, err = d.fetchSamples(ctx, sealed, workers, timeout)
 		return err
 	})
-	stepTime := time.Now()
-	advanced, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+transferDuration, attempts.count == 1)
+	timer.endPhase("sum_s", "sum_s_by_node", sumDurations)
+	advanced, stepDurations, err := d.advanceSeeds(ctx, sealed.assignOwners(owners), request, timeout+transferDuration, attempts.count == 1)
 	if err := errors.Join(err, fetching.Wait()); err != nil {
 		attempts.stepFailures.recordFailure()
 		return err
 	}
-	d.lastStepDuration = time.Since(stepTime)
+	d.lastStepDuration = timer.endPhase("step_s", "step_s_by_node", stepDurations)
 	edits := newEditor(sealed, advanced, view.Control, d.reviewer.forceSplit, &attempts.edits)
 	if err := d.proposePublish(ctx, edits, view); err != nil {
 		// No space or time is reserved for the edits, so they must not hold back the updates. A later review repeats the intents.
 		d.reviewer.intents = nil
 		return err
 	}
-	if time.Since(sumTime) >= slowEpochDuration {
-		d.Logger.Info("published a slow epoch", "epoch", number, "update_count", len(sealed.updates), "group_count", len(advanced.Tallies),
-			"held_update_count", view.CountHeldUpdates(), "owner_count", len(owners), "sum_s", stepTime.Sub(sumTime).Seconds(),
-			"step_s", d.lastStepDuration.Seconds(), "publish_s", (time.Since(stepTime) - d.lastStepDuration).Seconds())
-	}
+	timer.endPhase("publish_s")
+	timer.logIfSlow(d.Logger, "published a slow epoch", "epoch", number, "update_count", len(sealed.updates),
+		"group_count", len(advanced.Tallies), "held_update_count", view.CountHeldUpdates())
 	for _, event := range edits.publish.Events {
 		d.Logger.Info("published an event", "type", event.Type, "version", number, "group", event.Group,
 			"successor", event.Successor, "child", event.Child, "by_operator", event.ByOperator)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -107,9 +108,10 @@ func (e *sealedEpoch) saveSteps(steps map[uint64]seedStep) {
 }
 
 func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64) (*epochpb.AdvanceSeedsReply, error) {
+	timer := newPhaseTimer()
 	steps, remainingSeeds := sealed.findSteps(seeds, request)
 	if len(remainingSeeds) > 0 {
-		added, err := r.stepSeeds(ctx, sealed, request, remainingSeeds)
+		added, err := r.stepSeeds(ctx, sealed, request, remainingSeeds, timer)
 		if err != nil {
 			return nil, err
 		}
@@ -131,15 +133,18 @@ func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request 
 			reply.Tallies = append(reply.Tallies, step.tally)
 		}
 	}
+	timer.endPhase("replicate_s")
+	timer.logIfSlow(r.Logger, "stepped seeds slowly", "epoch", sealed.number, "seed_count", len(seeds), "group_count", len(reply.Tallies))
 	return reply, nil
 }
 
 // stepSeeds computes and saves the steps of seeds.
-func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64) ([]seedStep, error) {
-	sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, seeds)
+func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64, timer *phaseTimer) ([]seedStep, error) {
+	sums, durations, err := r.gatherPartialSums(ctx, sealed, request.Workers, seeds)
 	if err != nil {
 		return nil, err
 	}
+	timer.endPhase("gather_s", "gather_s_by_node", durations)
 	var stepBytes int64
 	for _, seed := range seeds {
 		stepBytes += int64(sealed.changedBytes[seed])
@@ -150,6 +155,8 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 		return nil, err
 	}
 	defer r.stepping.Release(stepBytes)
+	timer.endPhase("queue_s")
+	defer timer.endPhase("compute_s")
 	steps, batch, unreplicated := map[uint64]seedStep{}, &catalog.Batch{}, &atomic.Pointer[catalog.Batch]{}
 	s := &stepper{
 		sealedEpoch: sealed, store: r.Catalog, batch: batch, mode: request.Mode,
@@ -157,7 +164,7 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 			return r.Catalog.IsLearnerLost(ctx, group, readError, request.Voters)
 		},
 		gatherSum: func(seed uint64) (*seedSum, error) {
-			sums, err := r.gatherPartialSums(ctx, sealed, request.Workers, []uint64{seed})
+			sums, _, err := r.gatherPartialSums(ctx, sealed, request.Workers, []uint64{seed})
 			return sums.getSum(seed), err
 		},
 		reportDeferral: func(seed uint64, cause error) {
@@ -189,8 +196,8 @@ func (e *sealedEpoch) estimateReplyBytes(ingress uint64, seeds []uint64) (byteCo
 
 // gatherPartialSums adds exactly one partial sum for each slice of the epoch that changes seeds.
 // The order of the map spreads the owners' requests over the workers.
-func (r *Runner) gatherPartialSums(ctx context.Context, sealed *sealedEpoch, workers map[uint64]uint64, seeds []uint64) (seedSums, error) {
-	sums := seedSums{}
+func (r *Runner) gatherPartialSums(ctx context.Context, sealed *sealedEpoch, workers map[uint64]uint64, seeds []uint64) (seedSums, nodeDurations, error) {
+	sums, durations, startTime := seedSums{}, nodeDurations{}, time.Now()
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	for ingress, worker := range workers {
@@ -209,8 +216,10 @@ func (r *Runner) gatherPartialSums(ctx context.Context, sealed *sealedEpoch, wor
 			if err := transport.CallProto(ctx, r.Transport, worker, methodGetPartialSums, query, &reply); err != nil {
 				return fmt.Errorf("get partial sums from node %d: %w", worker, err)
 			}
+			duration := time.Since(startTime)
 			mutex.Lock()
 			defer mutex.Unlock()
+			durations[worker] = max(durations[worker], duration)
 			if err := r.arithmetic.Acquire(ctx, 1); err != nil {
 				return err
 			}
@@ -223,7 +232,7 @@ func (r *Runner) gatherPartialSums(ctx context.Context, sealed *sealedEpoch, wor
 			return nil
 		})
 	}
-	return sums, group.Wait()
+	return sums, durations, group.Wait()
 }
 
 func (s *seedSum) addPartialSum(sealed *sealedEpoch, partial *epochpb.PartialSum) error {

@@ -38,7 +38,7 @@ func (d *driver) fetchSamples(ctx context.Context, sealed *sealedEpoch, workers 
 	for ingress, worker := range workers {
 		var reply epochpb.GetSamplesReply
 		call := peerCall{worker, &epochpb.SliceRequest{Epoch: sealed.number, Ingress: ingress, DiscardCount: sealed.countDiscards()}, &reply}
-		if err := d.callPeers(ctx, methodGetSamples, []peerCall{call}, d.suspectWorkers, timeout); err != nil {
+		if _, err := d.callPeers(ctx, methodGetSamples, []peerCall{call}, d.suspectWorkers, timeout); err != nil {
 			return nil, fmt.Errorf("fetch samples: %w", err)
 		}
 		samples = append(samples, reply.Samples...)

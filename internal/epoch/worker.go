@@ -252,6 +252,9 @@ func (r *Runner) handleGetPartialSums(ctx context.Context, _ uint64, request *ep
 	if err != nil {
 		return nil, err
 	}
+	timer := newPhaseTimer()
+	defer timer.logIfSlow(r.Logger, "summed updates slowly", "epoch", sealed.number, "ingress", request.Ingress)
+	defer timer.endPhase("compute_s")
 	// A reply that is ready, or only forwards payloads, does not wait behind a summation.
 	if slices.ContainsFunc(request.Seeds, func(seed uint64) bool { return slice.seeds[seed].needsSummation(sealed) }) {
 		if err := r.summing.Acquire(ctx, 1); err != nil {
@@ -259,6 +262,7 @@ func (r *Runner) handleGetPartialSums(ctx context.Context, _ uint64, request *ep
 		}
 		defer r.summing.Release(1)
 	}
+	timer.endPhase("queue_s")
 	return slice.encodePartialSums(sealed, request, r.newUpdateReader(ctx, sealed))
 }
 
