@@ -39,7 +39,7 @@ func (e *sealedEpoch) addHistory(publish *ledgerpb.Publish, now time.Time) error
 
 // encodeMetrics returns GroupSample.Metrics for the group of record.
 func encodeMetrics(record *ledgerpb.Seed, settingsVersion uint64) ([]byte, error) {
-	state, err := check.UnmarshalState(record.Check, record.ReleasedVersion)
+	state, err := check.UnmarshalState(record.Check)
 	summaries, failureShares := state.GetMetrics().Summarize(settingsVersion)
 	if len(summaries)+len(failureShares) == 0 {
 		return nil, err

@@ -11,7 +11,7 @@ func (e *editor) addResetEvents() error {
 		if group := e.sealed.state.Groups[record.Id]; group == nil || group.Check.Trial == nil {
 			continue
 		}
-		state, err := check.UnmarshalState(record.Check, record.ReleasedVersion)
+		state, err := check.UnmarshalState(record.Check)
 		if err != nil {
 			return err
 		}

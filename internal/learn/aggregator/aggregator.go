@@ -36,8 +36,6 @@ type Aggregator interface {
 
 // Batch is the immutable plan for one group's updates of one epoch. An index is a position in those updates.
 type Batch interface {
-	// IsContributor reports whether the update's delta is neither zero nor excluded.
-	IsContributor(index int) bool
 	// IsReleasable reports whether the buffer is releasable once every update is committed.
 	IsReleasable() bool
 	// NeedsPrediction reports whether the batch has updates, and the buffer then lacks clients because the group has no others.

@@ -120,8 +120,6 @@ func (p Private) PlanBatch(state *State, _ float64, updates []Update) Batch {
 	return &privateBatch{rule: p, state: state, updates: updates}
 }
 
-func (b *privateBatch) IsContributor(index int) bool { return b.updates[index].isContributor() }
-
 func (b *privateBatch) IsReleasable() bool { return b.rule.IsReleasable(b.state) }
 
 func (*privateBatch) NeedsPrediction() bool { return false }

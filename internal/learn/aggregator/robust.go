@@ -164,8 +164,6 @@ func (b *Buffer) addUpdate(update plannedUpdate) (slotGrowth float64) {
 	return slotGrowth
 }
 
-func (b *robustBatch) IsContributor(index int) bool { return b.updates[index].isContributor() }
-
 func (b *robustBatch) IsReleasable() bool { return b.isReleasable }
 
 func (b *robustBatch) NeedsPrediction() bool { return b.needsPrediction }

@@ -161,15 +161,11 @@ func MarshalState(state *State) []byte {
 	return data
 }
 
-// UnmarshalState is the inverse of MarshalState. A group that was stored without a check has served
-// its candidate since releasedVersion.
-func UnmarshalState(data []byte, releasedVersion uint64) (*State, error) {
+// UnmarshalState is the inverse of MarshalState.
+func UnmarshalState(data []byte) (*State, error) {
 	state := &State{}
 	if err := proto.Unmarshal(data, state); err != nil {
 		return nil, fmt.Errorf("decode the release check: %w", err)
-	}
-	if len(data) == 0 {
-		state.CandidateVersion = releasedVersion
 	}
 	return state, nil
 }

@@ -278,7 +278,7 @@ func TestEraseClientRemovesItsVotes(t *testing.T) {
 		state.AddReport(report, 0)
 	}
 	state.EraseClient(0)
-	state = require.Value(UnmarshalState(MarshalState(state), 0))
+	state = require.Value(UnmarshalState(MarshalState(state)))
 	if len(state.Reporters) != 1 || state.Reporters[0].Client != 1 {
 		t.Errorf("the reporters are %v, expected only client 1", state.Reporters)
 	}

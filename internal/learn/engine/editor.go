@@ -26,7 +26,7 @@ type Event struct {
 	ByOperator              bool
 	Group, Successor, Child uint64
 	Evidence                []byte
-	// RestoredGroup is the side of an undone fold whose clients are now in Child, or in Group if Child is 0.
+	// RestoredGroup is the side of an undone fold whose clients are now in Child.
 	RestoredGroup uint64
 }
 

@@ -39,12 +39,10 @@ func IsDownloadable(name string) bool {
 	return name == CandidateModel || name == frozenModel
 }
 
-// vectorPolicy defines what the edits do to the vectors of one name. Under the zero policy, the
-// child of a split, the successor of a fold and a group that was rolled back all lack the vector.
+// vectorPolicy defines what a split and a fold do to the vectors of one name. Under the zero policy,
+// the child of a split and the successor of a fold lack the vector.
 // The buffer's vectors have no policy: Editor.foldBuffers mixes them, and ReleasedSum.
 type vectorPolicy struct {
-	// startsAsModel sets the vector to the initial model in a new task, and to the checkpoint's model in a rollback.
-	startsAsModel bool
 	// isInherited shares the parent's vector with the child of a split.
 	isInherited bool
 	// foldVectors returns the successor's vector after a merge or a retirement. Nil is an absent vector.
@@ -53,7 +51,7 @@ type vectorPolicy struct {
 
 var vectorPolicies = map[string]vectorPolicy{
 	ReleasedSum:           {isInherited: true, foldVectors: keepSuccessorVector},
-	CandidateModel:        {startsAsModel: true, isInherited: true, foldVectors: keepSuccessorVector},
+	CandidateModel:        {isInherited: true, foldVectors: keepSuccessorVector},
 	frozenModel:           {foldVectors: keepSuccessorVector},
 	passedModel:           {foldVectors: keepSuccessorVector},
 	laggingSnapshotPrefix: {isInherited: true, foldVectors: keepSuccessorVector},
@@ -67,22 +65,12 @@ var vectorPolicies = map[string]vectorPolicy{
 }
 
 // newVectors returns the vectors of a group that starts from model.
-func newVectors(model Vector) map[string]Vector {
-	vectors := map[string]Vector{}
-	for name, policy := range vectorPolicies {
-		if policy.startsAsModel {
-			vectors[name] = model
-		}
-	}
-	return vectors
-}
+func newVectors(model Vector) map[string]Vector { return map[string]Vector{CandidateModel: model} }
 
 // CheckRequiredModels returns an error if the group lacks CandidateModel.
 func (g *Group) CheckRequiredModels() error {
-	for name, policy := range vectorPolicies {
-		if policy.startsAsModel && g.Vectors[name] == nil {
-			return fmt.Errorf("the required model %q is absent", name)
-		}
+	if g.Vectors[CandidateModel] == nil {
+		return fmt.Errorf("the required model %q is absent", CandidateModel)
 	}
 	return nil
 }

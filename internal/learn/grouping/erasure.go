@@ -9,7 +9,7 @@ func NewRandomCentroid(id uint64, signatureSize int) []float32 {
 func (p *Pool) EraseClient(clients ...ClientKey) *Pool {
 	seeds := make([]*Seed, len(p.seeds))
 	for index, seed := range p.seeds {
-		next := seed.clone()
+		next := seed.Clone()
 		if _, isCentroidErased := next.EraseCentroidClients(clients); isCentroidErased {
 			next.Centroid = NewRandomCentroid(seed.ID, len(seed.GetCentroid()))
 		}

@@ -91,7 +91,7 @@ func (p *Pool) ApplyIntent(intent Intent, nextSeedID uint64, now float64) (*Pool
 	change := Change{Type: intent.Type, Group: intent.Group, Evidence: intent.Evidence}
 	switch intent.Type {
 	case api.EventPin, api.EventUnpin:
-		next := group.clone()
+		next := group.Clone()
 		next.Pinned = intent.Type == api.EventPin
 		return p.replaceSeeds(0, next), change, nil
 	case api.EventMerge, api.EventRetire:
@@ -101,7 +101,7 @@ func (p *Pool) ApplyIntent(intent Intent, nextSeedID uint64, now float64) (*Pool
 		pool, err := p.splitGroup(group, intent, nextSeedID, now)
 		return pool, change, err
 	case IntentRefit:
-		next := group.clone()
+		next := group.Clone()
 		if err := errors.Join(checkRevision(group, intent), p.setEstimate(next, intent.Estimate), setFits(next, intent.Fits)); err != nil {
 			return nil, Change{}, fmt.Errorf("refit group %d: %w", group.ID, err)
 		}
@@ -171,7 +171,7 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	if successor == group {
 		return nil, Change{}, fmt.Errorf("group %d cannot be its own successor", group.ID)
 	}
-	next := successor.clone()
+	next := successor.Clone()
 	from, to := group.state, next.state
 	change.Successor = successorID
 	change.FoldWeight = computeFoldWeight(from, to)
@@ -219,7 +219,7 @@ func (p *Pool) redirectBoundaries(mergedID, successorID uint64) *Pool {
 	for _, seed := range p.seeds {
 		index := slices.IndexFunc(seed.state.Boundaries, func(b *Boundary) bool { return b.Neighbor == mergedID })
 		if index >= 0 && seed.ID != successorID {
-			next := seed.clone()
+			next := seed.Clone()
 			next.state.Boundaries[index].Neighbor, next.state.Boundaries[index].MergedNeighbor = successorID, mergedID
 			p = p.replaceSeeds(0, next)
 		}
@@ -237,7 +237,7 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	if intent.ChildEstimate == nil || !(intent.ChildShare >= 0 && intent.ChildShare <= 1) {
 		return nil, fmt.Errorf("a split of group %d needs a child estimate and a child share from 0 to 1", group.ID)
 	}
-	parent := group.clone()
+	parent := group.Clone()
 	child := &Seed{ID: childID, Centroid: group.GetCentroid(), state: &SeedState{
 		CreatedAt: now, FadedAt: now, ActiveAt: now, Traffic: group.state.Traffic,
 		Optimizer: group.state.Optimizer.NewChild(), Aggregator: group.state.Aggregator.NewChild(),
@@ -258,7 +258,7 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 func (p *Pool) confirmNeighbors(fits []*Fit) *Pool {
 	for _, fit := range fits {
 		if neighbor := p.GetSeed(fit.Boundary.Neighbor); neighbor != nil && len(neighbor.state.Boundaries) == 0 {
-			next := neighbor.clone()
+			next := neighbor.Clone()
 			next.state.ConfirmedClients = uint32(max(fit.NeighborClientCount, 1))
 			p = p.replaceSeeds(0, next)
 		}

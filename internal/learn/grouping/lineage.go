@@ -4,9 +4,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// LossPerSquaredShift converts a squared distance between two centroids, relative to that of their clients, to nats an example.
-const LossPerSquaredShift = 2
-
 // FindCoincidentGroup returns the live group that has the clients of saved, one side of an earlier fold, or nil.
 // otherSide is nil if the fold's other side is unknown.
 //

@@ -93,7 +93,7 @@ func (s *SeedState) stripLocaleClients() {
 // it contributed when it took over folded. The arguments are those of RevertSuccessor.
 func (p *Pool) RevertLocales(successor, folded *Seed) *Pool {
 	computeShare := func(ownMass, foldedMass float64) float64 { return 1 - foldedMass/max(ownMass+foldedMass, minDivisor) }
-	next := p.GetSeed(successor.ID).clone()
+	next := p.GetSeed(successor.ID).Clone()
 	next.state.OtherLocaleMass *= computeShare(successor.state.OtherLocaleMass, folded.state.OtherLocaleMass)
 	for _, count := range next.state.Locales {
 		count.Mass *= computeShare(successor.state.findLocale(count.Locale).GetMass(), folded.state.findLocale(count.Locale).GetMass())

@@ -14,6 +14,3 @@ func UnmarshalSeedWithoutCentroid(id uint64, data []byte, signatureSize int) (*S
 func (p *Pool) ReplaceLostCentroid(seed *Seed, estimate *Estimate) error {
 	return p.setEstimate(seed, estimate)
 }
-
-// Clone returns a mutable copy of the seed, which shares its centroid.
-func (s *Seed) Clone() *Seed { return s.clone() }

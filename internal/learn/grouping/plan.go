@@ -59,7 +59,7 @@ func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 	}
 	traffic := p.advanceTraffic(updates, now)
 	for _, seed := range p.seeds {
-		next := seed.clone()
+		next := seed.Clone()
 		if !next.Spare {
 			next.state.Traffic = traffic
 		}
@@ -101,7 +101,7 @@ func (p *Plan) AdvanceSeed(id uint64, centroidSum []float32) *Seed {
 	if seed == nil {
 		return nil
 	}
-	next := seed.next.clone()
+	next := seed.next.Clone()
 	if centroidSum != nil {
 		size := len(next.GetCentroid())
 		centroid := slices.Clone(centroidSum[:size])

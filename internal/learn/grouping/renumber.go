@@ -5,7 +5,7 @@ import "cmp"
 // Renumber returns a copy of the seed of a backup for a task in which each key of newIDs has its value as its ID,
 // and whose time is elapsedSeconds ahead. That time does not count as an absence of the seed's clients.
 func (s *Seed) Renumber(newIDs map[uint64]uint64, elapsedSeconds float64) *Seed {
-	next := s.clone()
+	next := s.Clone()
 	state, ids := next.state, []*uint64{&next.ID}
 	for _, boundary := range state.Boundaries {
 		ids = append(ids, &boundary.Neighbor)

@@ -13,7 +13,7 @@ const maxDiscardedRanges = 64
 // DiscardModels returns the pool after a rollback of the live group id. The models that the group served
 // in the versions [firstVersion, endVersion) are discarded, and so are its unreleased updates. restoredMass is that of DiscardedRange, or nil.
 func (p *Pool) DiscardModels(id, firstVersion, endVersion uint64, restoredMass *float64) *Pool {
-	next := p.GetSeed(id).clone()
+	next := p.GetSeed(id).Clone()
 	next.state.Aggregator = next.state.Aggregator.Restart()
 	next.state.Revision++
 	next.state.addDiscardedRanges(&DiscardedRange{Group: id, FirstVersion: firstVersion, EndVersion: endVersion, RestoredMass: restoredMass})
@@ -53,7 +53,7 @@ func (p *Pool) IsModelDiscarded(group, version uint64) bool {
 
 // EditSeed returns the pool in which edit has modified a copy of the state of the seed id.
 func (p *Pool) EditSeed(id uint64, edit func(*SeedState)) *Pool {
-	next := p.GetSeed(id).clone()
+	next := p.GetSeed(id).Clone()
 	edit(next.state)
 	return p.replaceSeeds(0, next)
 }
@@ -78,7 +78,7 @@ func (p *Pool) RestoreGroup(seed *Seed, id uint64) *Pool {
 // RevertSuccessor returns the pool in which the live group successor.ID has the centroid and the share
 // of the support that it had before it took over folded. Both seeds are those just before the fold.
 func (p *Pool) RevertSuccessor(successor, folded *Seed) *Pool {
-	next, saved := p.GetSeed(successor.ID).clone(), successor.state
+	next, saved := p.GetSeed(successor.ID).Clone(), successor.state
 	next.state.Support *= saved.Support / max(saved.Support+folded.state.Support, minDivisor)
 	// An erased or lost centroid is random. The live one keeps the group's clients, unless it would also compete for those of folded.
 	if saved.CentroidMass == 0 && saved.Optimizer.GetReleasedMass() > 0 && !p.IsAnchored(successor) &&
@@ -95,7 +95,7 @@ func (p *Pool) RevertSuccessor(successor, folded *Seed) *Pool {
 // RevertTransition returns the pool in which the live group successor.ID has the transition that it had before it
 // took over folded. The arguments are those of RevertSuccessor.
 func (p *Pool) RevertTransition(successor, folded *Seed) *Pool {
-	next, saved, added := p.GetSeed(successor.ID).clone(), successor.state.Transition, folded.state.Transition
+	next, saved, added := p.GetSeed(successor.ID).Clone(), successor.state.Transition, folded.state.Transition
 	transition := next.state.Transition
 	if transition == nil || saved == nil {
 		return p

@@ -79,8 +79,8 @@ func UnmarshalSeed(id uint64, data []byte, centroid []float32) (*Seed, error) {
 	return &Seed{ID: id, Spare: state.Spare, Pinned: state.Pinned, Centroid: centroid, state: state}, nil
 }
 
-// clone returns a mutable copy that shares Centroid.
-func (s *Seed) clone() *Seed {
+// Clone returns a mutable copy that shares Centroid.
+func (s *Seed) Clone() *Seed {
 	next := *s
 	next.state = proto.CloneOf(s.state)
 	return &next
@@ -89,7 +89,7 @@ func (s *Seed) clone() *Seed {
 // StripClients returns a copy without the state that refers to single clients, which a checkpoint must not keep beyond their erasure.
 // Only the centroid's clients remain, for EraseCentroidClients.
 func (s *Seed) StripClients() *Seed {
-	stripped := s.clone()
+	stripped := s.Clone()
 	stripped.state.stripLocaleClients()
 	stripped.state.eraseLossRows(func(*ClientValue) bool { return true })
 	stripped.state.Aggregator, stripped.state.StatisticsRound, stripped.state.Traffic = nil, nil, nil

@@ -23,7 +23,7 @@ func (p *Pool) addSplitResult(neighborID uint64, result *SplitResult) *Pool {
 	if neighbor == nil {
 		return p
 	}
-	next := neighbor.clone()
+	next := neighbor.Clone()
 	next.state.addSplitResults(result)
 	return p.replaceSeeds(0, next)
 }

@@ -26,7 +26,7 @@ const (
 // NewInheritedSeed returns the seed that continues group in a task with another signature space.
 // formerClientCount is the number of the group's active clients.
 func NewInheritedSeed(group *Seed, formerClientCount uint64, c Config, signatureSize int, now float64) *Seed {
-	seed, former := newRandomSeed(group.ID, signatureSize, 0, now), group.clone().state
+	seed, former := newRandomSeed(group.ID, signatureSize, 0, now), group.Clone().state
 	seed.Pinned = group.Pinned
 	state := seed.state
 	state.Support, state.Locales, state.OtherLocaleMass, state.Composite = former.Support, former.Locales, former.OtherLocaleMass, former.Composite

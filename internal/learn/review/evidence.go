@@ -22,7 +22,7 @@ const (
 	// lossPerSignatureNat and lossPerSquaredShift convert the two limits of a loss gain to nats an example.
 	// They are calibrated on next-token models and clients with several hundred tokens.
 	lossPerSignatureNat = 0.1
-	lossPerSquaredShift = grouping.LossPerSquaredShift
+	lossPerSquaredShift = 2
 	// These are the numbers of standard errors by which a loss gain must exceed the cost: to keep a group, to observe a candidate,
 	// for a split, and for a split that is attempted thousands of times and may succeed at any attempt.
 	retentionErrors  = 0.5

@@ -76,7 +76,7 @@ func (s *Store) decodeGroups(records []*ledgerpb.Seed) (map[uint64]*engine.Group
 	groups := map[uint64]*engine.Group{}
 	for _, record := range records {
 		if !record.Spare {
-			checkState, err := check.UnmarshalState(record.Check, record.ReleasedVersion)
+			checkState, err := check.UnmarshalState(record.Check)
 			if err != nil {
 				return nil, fmt.Errorf("decode group %d: %w", record.Id, err)
 			}
