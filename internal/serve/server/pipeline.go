@@ -213,14 +213,14 @@ func (s *Server) checkOrigin(request *http.Request) error {
 func (s *Server) writeProblem(r route, e *exchange, err error) {
 	problem, isRefusal := errors.AsType[*api.Problem](err)
 	if isRefusal {
-		s.logProblem(r, e, problem.Code, nil)
+		s.logProblem(r, e, problem, err)
 	} else {
 		// The cause can name peers and files, which must not be disclosed to a client.
 		problem = api.NewProblem(api.CodeOutcomeUnknown, "the request may or may not have taken effect")
 		if e.isReadOnly() {
 			problem = api.NewProblem(api.CodeUnavailable, "the node could not read the cluster's state")
 		}
-		s.logProblem(r, e, problem.Code, err)
+		s.logProblem(r, e, problem, err)
 		if e.isOperator {
 			// A node that stops serving cancels its requests.
 			if errors.Is(err, context.Canceled) {
