@@ -61,12 +61,8 @@ func (d *driver) listHeldGroups(view *ledger.View, state *catalog.State, seal *l
 // measureBacklogs returns the backlog of each group that has one at seal, and the size of the open epoch's uploads.
 func measureBacklogs(view *ledger.View, seal *ledgerpb.Seal) (_ map[uint64]*backlog, uploadedBytes float64) {
 	backlogs, isErased, flushedEpoch := map[uint64]*backlog{}, view.ListErasedClients(), view.GetFlushedEpoch()
-	lastEpoch := cmp.Or(view.GetBackupEpoch(), seal.Epoch)
 	sealMilliseconds := view.Catalog.TaskTimeMilliseconds + seal.ElapsedMilliseconds
 	view.VisitUnsealedUpdates(func(batch *ledgerpb.UpdateBatch, update *ledgerpb.Update, group uint64) {
-		if batch.Epoch > lastEpoch {
-			return
-		}
 		b := backlogs[group]
 		if b == nil {
 			b = &backlog{group: group, waitedSeconds: catalog.ConvertToSeconds(sealMilliseconds - batch.TaskTimeMilliseconds)}
@@ -106,11 +102,8 @@ func listEdits(view *ledger.View) []*ledgerpb.Operation {
 // listReadyOperations returns the edits that the sealed epoch of view carries out, in their order.
 func listReadyOperations(view *ledger.View) []*ledgerpb.Operation {
 	operations := listEdits(view)
-	isHeld := func(group uint64) bool {
-		return view.IsHeld(group) || group != 0 && view.Control.Sealed.GetLastEpoch() != 0
-	}
 	for index, operation := range operations {
-		if slices.ContainsFunc(listEditedGroups(operation), isHeld) {
+		if slices.ContainsFunc(listEditedGroups(operation), view.IsHeld) {
 			return operations[:index]
 		}
 	}

@@ -15,8 +15,6 @@ import (
 //
 //   - An erasure's epoch applies every earlier update of its client.
 //   - A private task holds no update beyond the end of its window, an exclusive operation or a backup.
-//   - A backup has the client records of one Seal, and its catalog must have exactly their updates.
-//     So until those are published, the following seals take no later update.
 
 // CountUnpublishedUpdates returns the number of accepted updates that are neither applied nor discarded.
 func (v *View) CountUnpublishedUpdates() uint64 {
@@ -57,32 +55,6 @@ func (v *View) GetFlushedEpoch() uint64 {
 // isFlushOverdue reports whether a flush still waits although its epoch is published.
 func (v *View) isFlushOverdue() bool {
 	return v.Control.FirstHeldEpoch != 0 && v.Control.FirstHeldEpoch <= v.Control.FlushedEpoch
-}
-
-// GetBackupEpoch returns the epoch of the backups that have their seal and await the publication of an update, or 0.
-func (v *View) GetBackupEpoch() uint64 {
-	for _, retention := range v.Control.Retentions {
-		if retention.Epoch != 0 && retention.Counters == nil {
-			return retention.Epoch
-		}
-	}
-	return 0
-}
-
-// abortConflictingBackups deletes the backups of GetBackupEpoch if an erasure needs a later update applied. Their nodes start again.
-func (l *Ledger) abortConflictingBackups(store kv.Store) {
-	epoch, isErased, hasConflict := l.view.GetBackupEpoch(), l.view.ListErasedClients(), false
-	if epoch == 0 || len(isErased) == 0 {
-		return
-	}
-	l.view.VisitUnsealedUpdates(func(batch *ledgerpb.UpdateBatch, update *ledgerpb.Update, _ uint64) {
-		hasConflict = hasConflict || batch.Epoch > epoch && isErased[string(update.Client)]
-	})
-	for _, retention := range l.view.Control.Retentions {
-		if hasConflict && retention.Epoch == epoch {
-			l.deleteRetention(store, retention.Id)
-		}
-	}
 }
 
 // ListErasedClients returns the set of the keys of the pending erasures.
@@ -130,7 +102,7 @@ func (v *View) selectHeldGroups(seal *ledgerpb.Seal) []uint64 {
 func (v *View) canPrivateTaskHold(seal *ledgerpb.Seal) bool {
 	control := v.Control
 	return DecodeSchedule(control.Task.Windows).GetWindow(v.Catalog.TaskTimeMilliseconds+seal.ElapsedMilliseconds) == v.GetOpenWindow() &&
-		!slices.ContainsFunc(control.PendingOperations, (*ledgerpb.Operation).GetExclusive) && !slices.ContainsFunc(control.Retentions, isAwaitingSeal)
+		!slices.ContainsFunc(control.PendingOperations, (*ledgerpb.Operation).GetExclusive) && !v.hasPendingBackup()
 }
 
 // hasUnsealedUpdate reports whether an update of an epoch up to lastEpoch is unsealed.
@@ -167,7 +139,7 @@ func (l *Ledger) buildBatchKey() []byte {
 // addBatch caches a stored batch, whose key follows those of all earlier calls. A batch is sealed or held as a whole.
 func (l *Ledger) addBatch(key []byte, batch *ledgerpb.UpdateBatch) {
 	view, seal := &l.view, l.view.Control.Sealed
-	if batch.Epoch > cmp.Or(seal.GetLastEpoch(), seal.GetEpoch()) || view.IsHeld(view.ResolveGroup(batch.Updates[0].Group).GetId()) {
+	if batch.Epoch > seal.GetEpoch() || view.IsHeld(view.ResolveGroup(batch.Updates[0].Group).GetId()) {
 		view.UnsealedBatches, l.openKeys = append(view.UnsealedBatches, batch), append(l.openKeys, key)
 	} else {
 		view.SealedUpdates, l.sealedKeys = append(view.SealedUpdates, batch.Updates...), append(l.sealedKeys, key)
@@ -181,7 +153,7 @@ func (l *Ledger) sealBatches(store kv.Store) {
 	l.view.UnsealedBatches, l.openKeys = nil, nil
 	divided := map[uint64]*ledgerpb.UpdateBatch{}
 	for index, batch := range batches {
-		if batch.Epoch != seal.Epoch || len(seal.HeldGroups) == 0 && seal.LastEpoch == 0 {
+		if batch.Epoch != seal.Epoch || len(seal.HeldGroups) == 0 {
 			l.addBatch(keys[index], batch)
 			continue
 		}

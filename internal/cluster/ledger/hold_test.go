@@ -24,8 +24,6 @@ type holdModel struct {
 	*harness
 	// unpublished is keyed by attempt.
 	unpublished map[string]modelUpdate
-	// acceptedCounts has the ledger's count at the seal of each epoch.
-	acceptedCounts map[uint64]uint64
 }
 
 type modelUpdate struct {
@@ -40,12 +38,8 @@ func (m holdModel) sealEpoch(t *rapid.T) {
 			requested = append(requested, seed.Id)
 		}
 	}
-	m.acceptedCounts[m.GetView().GetOpenEpoch()] = m.GetView().Counters.Accepted
 	m.expectApplied(m.buildHoldingSeal(requested...))
-	view, isSealed, lastEpoch := m.GetView(), map[string]bool{}, m.GetView().GetOpenEpoch()
-	if backupEpoch := view.GetBackupEpoch(); backupEpoch != 0 {
-		lastEpoch = backupEpoch
-	}
+	view, isSealed := m.GetView(), map[string]bool{}
 	for _, update := range view.SealedUpdates {
 		_, isUnpublished := m.unpublished[string(update.Attempt)]
 		require.True(t, isUnpublished && !isSealed[string(update.Attempt)], "update %s is sealed twice", update.Attempt)
@@ -61,7 +55,7 @@ func (m holdModel) sealEpoch(t *rapid.T) {
 	for attempt, update := range m.unpublished {
 		group := view.ResolveGroup(update.group).Id
 		isHeld := slices.Contains(requested, group) && !hasErasure[group]
-		require.True(t, isSealed[attempt] == (!isHeld && update.epoch <= lastEpoch) && view.IsHeld(group) == isHeld,
+		require.True(t, isSealed[attempt] == !isHeld && view.IsHeld(group) == isHeld,
 			"update %+v is sealed: %v, with %v held", update, isSealed[attempt], requested)
 		require.True(t, isSealed[attempt] || !view.ListErasedClients()[update.client], "update %+v outlasts its client's erasure", update)
 	}
@@ -99,8 +93,6 @@ func (m holdModel) checkView(t *rapid.T) {
 	for _, backup := range view.Control.Retentions {
 		isComplete := backup.Epoch != 0 && appliedEpoch >= backup.Epoch
 		require.True(t, isComplete == (backup.Counters != nil), "backup %v is at the applied epoch %d", backup, appliedEpoch)
-		require.True(t, !isComplete || backup.Counters.AppliedUpdateCount == m.acceptedCounts[backup.Epoch] && view.FindCatalog(backup.Version) != nil,
-			"backup %v lacks its catalog, or has other updates than the %d of its seal", backup, m.acceptedCounts[backup.Epoch])
 	}
 	loaded := New()
 	require.NoError(t, loaded.Load(m.store))
@@ -111,10 +103,10 @@ func (m holdModel) checkView(t *rapid.T) {
 func isEqual[Message proto.Message](left, right Message) bool { return proto.Equal(left, right) }
 
 // Whatever the seals hold, and whichever groups merge meanwhile, each accepted update is stored until exactly one epoch publishes it.
-// A backup has exactly the updates up to its seal.
+// A backup changes no seal.
 func TestHeldUpdateIsPublishedExactlyOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m, client := holdModel{newHarness(t), map[string]modelUpdate{}, map[uint64]uint64{}}, rapid.SampledFrom([]string{"a", "b", "c", "d"})
+		m, client := holdModel{newHarness(t), map[string]modelUpdate{}}, rapid.SampledFrom([]string{"a", "b", "c", "d"})
 		t.Repeat(map[string]func(*rapid.T){
 			"accept": func(t *rapid.T) {
 				accept := m.buildAccept(client.Draw(t, "client"), uint64(len(m.log)), "body", rapid.Uint64Range(1, 3).Draw(t, "group"))

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"fmt"
+	"encoding/json"
 	"slices"
 
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
@@ -89,17 +89,25 @@ func (l *Ledger) replaceTask(store kv.Store, replace *ledgerpb.ReplaceTask) erro
 	if replace.AcceptedUpdateCount < acceptedCount {
 		ranges = append(ranges, &ledgerpb.IndexRange{After: replace.AcceptedUpdateCount, Last: acceptedCount})
 	}
-	replace.Event.Evidence = fmt.Appendf(nil, `{"backup_version":%d,"backup_epoch":%d,"replaced_version":%d,"removed_update_count":%d}`,
-		replace.BackupVersion, replace.BackupEpoch, previous.Catalog.Version, previous.countRemovedUpdates(catalog, ranges)+replace.DroppedUpdateCount)
+	// json.Marshal sorts the keys of a map, and cannot fail for integers.
+	replace.Event.Evidence, _ = json.Marshal(struct {
+		BackupVersion      uint64            `json:"backup_version"`
+		FirstOmittedEpochs map[uint64]uint64 `json:"first_omitted_epochs,omitempty"`
+		ReplacedVersion    uint64            `json:"replaced_version"`
+		RemovedUpdateCount uint64            `json:"removed_update_count"`
+	}{
+		replace.BackupVersion, replace.FirstOmittedEpochs, previous.Catalog.Version,
+		previous.countRemovedUpdates(catalog, ranges) + replace.DroppedUpdateCount,
+	})
 	l.dropUnpublishedRecords(store)
 	l.updateControl(store, func(control *ledgerpb.Control) {
 		control.Sealed, control.SealRequest, control.PendingOperations, control.DeferredOperations = nil, nil, nil, nil
 		control.FirstHeldEpoch, control.MinValidatedVersion = 0, catalog.Version
 		control.Task.ReplacedVersion, control.Task.RemovedRanges = catalog.Version, ranges
 		settleReplacementStamp(control)
-		// A backup that awaits a publication has the client records of dropped updates. Its node starts again.
+		// A backup that awaits its catalog would lack the dropped updates. Its node starts again.
 		control.Retentions = slices.DeleteFunc(control.Retentions, func(retention *ledgerpb.Retention) bool {
-			return retention.Replacement || retention.Epoch != 0 && retention.Counters == nil
+			return retention.Replacement || retention.Epoch != 0 && IsAwaitingCatalog(retention)
 		})
 		if windows := control.Task.Windows; windows != nil {
 			windows.OffsetMilliseconds = max(catalog.TaskTimeMilliseconds+windows.OffsetMilliseconds, replace.SpentMilliseconds) - catalog.TaskTimeMilliseconds

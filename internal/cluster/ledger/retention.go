@@ -120,15 +120,7 @@ func (l *Ledger) retainCatalog(store kv.Store, replaced *ledgerpb.Catalog) {
 	writeRecord(store, buildFormerCatalogKey(replaced.Version), replaced)
 	l.view.FormerCatalogs = append(slices.Clip(l.view.FormerCatalogs), replaced)
 	l.pruneFormerCatalogs(store)
-	if epoch := l.view.GetBackupEpoch(); epoch != 0 && !l.view.hasUnsealedUpdate(epoch) {
-		l.updateControl(store, func(control *ledgerpb.Control) {
-			for _, retention := range control.Retentions {
-				if retention.Epoch == epoch {
-					retention.Counters, retention.Version = l.view.Counters.Encode(), l.view.Catalog.Version
-				}
-			}
-		})
-	}
+	l.assignBackupCatalogs(store)
 }
 
 func (l *Ledger) pruneFormerCatalogs(store kv.Store) {

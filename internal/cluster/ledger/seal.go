@@ -19,10 +19,6 @@ func (v *View) GetRequestedMilliseconds() (_ uint64, isRequested bool) {
 	return control.SealRequest.GetDurationMilliseconds(), control.SealRequest != nil
 }
 
-func isAwaitingSeal(retention *ledgerpb.Retention) bool {
-	return retention.Backup && retention.Epoch == 0
-}
-
 func (l *Ledger) requestSeal(store kv.Store, request *ledgerpb.SealRequest) {
 	earlier := l.view.Control.SealRequest
 	if request.Epoch == l.view.GetOpenEpoch() && (earlier == nil || request.DurationMilliseconds < earlier.DurationMilliseconds) {
@@ -52,8 +48,7 @@ func (l *Ledger) sealEpoch(store kv.Store, seal *ledgerpb.Seal) error {
 	if seal.Advance != nil {
 		writeRecord(store, buildOutcomeKey(seal.Advance.OperationId), seal.Advance)
 	}
-	l.abortConflictingBackups(store)
-	seal.HeldGroups, seal.LastEpoch = l.view.selectHeldGroups(seal), l.view.GetBackupEpoch()
+	seal.HeldGroups, seal.Backup = l.view.selectHeldGroups(seal), l.view.IsPrivate() && l.view.hasPendingBackup()
 	l.updateControl(store, func(control *ledgerpb.Control) {
 		if seal.Advance != nil {
 			control.FlushedEpoch = seal.Epoch
@@ -65,8 +60,8 @@ func (l *Ledger) sealEpoch(store kv.Store, seal *ledgerpb.Seal) error {
 			return bytes.Equal(advance.Id, seal.Advance.GetOperationId())
 		})
 		for _, retention := range control.Retentions {
-			if isAwaitingSeal(retention) && seal.LastEpoch == 0 {
-				retention.Epoch, seal.Backup, control.FlushedEpoch = seal.Epoch, l.view.IsPrivate(), seal.Epoch
+			if isAwaitingSeal(retention) {
+				retention.Epoch, control.FlushedEpoch = seal.Epoch, seal.Epoch
 			}
 		}
 	})

@@ -26,6 +26,17 @@ func (a *Activity) RemoveClient(lastIndex uint64) {
 	}
 }
 
+// AddClient is the inverse of RemoveClient.
+func (a *Activity) AddClient(lastIndex uint64) {
+	switch {
+	case lastIndex == 0:
+	case lastIndex <= a.LastDepartedIndex:
+		a.DepartedCount++
+	case lastIndex <= a.LastIdleIndex:
+		a.IdleCount++
+	}
+}
+
 // AdvanceTime ends the period if it is over. It also lasts for as many updates as clients would depart,
 // so that a task without traffic loses none.
 func (a *Activity) AdvanceTime(taskTimeMilliseconds, acceptedCount, knownCount uint64) {

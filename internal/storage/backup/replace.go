@@ -133,7 +133,7 @@ func (r *replacement) startCommand(control *ledgerpb.Control, now time.Time) (_ 
 			"the backup has the model %s, and task %q the model %s; restore it under another task name", backupID, r.Name, liveID)
 	}
 	command := &ledgerpb.ReplaceTask{Generation: control.Generation, RetentionId: r.Retention.ID, BackupVersion: backup.Catalog.Version}
-	command.BackupEpoch = cmp.Or(backup.BackupEpoch, command.BackupVersion)
+	command.FirstOmittedEpochs = backup.FirstOmittedEpochs
 	// A client numbers its updates separately for each task ID.
 	if backup.Task.Id == control.Task.Id {
 		if command.Clients = r.mergedClients; len(command.Clients) > maxMergedClientCount {

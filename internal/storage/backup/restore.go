@@ -75,7 +75,7 @@ func Restore(ctx context.Context, target Target, input io.Reader, now time.Time)
 	restored.SettingsVersion = restored.Version
 	record.Version, record.SkippedMilliseconds = restored.Version, state.Task.Windows.GetOffsetMilliseconds()-formerOffset
 	state.Task.Restores = append(state.Task.Restores[max(0, len(state.Task.Restores)+1-maxRestoreCount):], record)
-	state.Generation, state.Stamp, state.Task.Namespace = control.Generation, stamp, namespace
+	state.Generation, state.Stamp, state.Task.Namespace, state.FirstOmittedEpochs = control.Generation, stamp, namespace, nil
 	catalog.BindTask(state.Task, target.Name)
 	decoded, err := store.DecodeCreation(ctx, state)
 	if err == nil {

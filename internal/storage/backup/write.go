@@ -1,7 +1,6 @@
 // Package backup writes a consistent copy of a running cluster, and restores it into an empty one.
 //
-// A backup pairs the client table at the seal of an epoch with the catalog at its publication.
-// So the updates that the client table deduplicates are exactly those that the models hold.
+// A backup pairs the catalog of one epoch with the client records of the updates in it (ledger/backup.go).
 package backup
 
 import (
@@ -65,28 +64,23 @@ func Write(ctx context.Context, replica *replicated.Ledger, retention *replicate
 	}
 	closeSnapshot := sync.OnceValue(atSeal.Close)
 	defer func() { err = errors.Join(err, closeSnapshot()) }()
-	counters, err := ledger.ReadCounters(atSeal)
-	if err != nil {
-		return err
-	}
-	counters.Applied, counters.Discarded = view.Counters.Applied, view.Counters.Discarded
-
 	writer, err := newFrameWriter(output, ledger.FormatVersion)
 	if err != nil {
 		return err
 	}
+	state, err := writeClients(writer, view, view.FindRetention(retention.ID), atSeal)
 	// An open snapshot keeps every client record that is overwritten.
-	if err := errors.Join(writeClients(writer, view, atSeal), closeSnapshot()); err != nil {
+	if err := errors.Join(err, closeSnapshot()); err != nil {
 		return err
 	}
+	published := *view
+	published.Catalog, view = state.Catalog, &published
 	if err := writeHistory(ctx, writer, view, replica); err != nil {
 		return err
 	}
 	if err := writeChunks(ctx, writer, store, view, knownDigests); err != nil {
 		return err
 	}
-	state := &ledgerpb.CreateTask{Task: view.Control.Task, Catalog: view.Catalog, Counters: counters.Encode()}
-	state.BackupEpoch = view.FindRetention(retention.ID).Epoch
 	if view.IsPrivate() {
 		if state, err = encodePrivateState(state, startTime); err != nil {
 			return err
@@ -117,10 +111,11 @@ func (w *entryWriter) flushEntries() error {
 	return w.writer.writeRecord(&backuppb.Record{Kind: &backuppb.Record_Entries{Entries: w.entries}})
 }
 
-func writeClients(writer *frameWriter, view *ledger.View, atSeal kv.Reader) error {
+// writeClients returns the state that the backup ends with.
+func writeClients(writer *frameWriter, view *ledger.View, retention *ledgerpb.Retention, atSeal kv.Reader) (*ledgerpb.CreateTask, error) {
 	w := &entryWriter{writer: writer, entries: &ledgerpb.Import{}}
 	now := time.Now()
-	err := view.ScanClients(atSeal, func(entry *ledgerpb.ClientEntry) bool {
+	state, err := view.ScanBackup(retention, atSeal, func(entry *ledgerpb.ClientEntry) bool {
 		// A migrated block can lack its time. With an upper bound, a restore recognizes an unblock that follows the backup.
 		if client := entry.Client; client.Blocked && client.BlockChangeUnixMilliseconds == 0 {
 			client.BlockChangeUnixMilliseconds = now.UnixMilli()
@@ -128,7 +123,7 @@ func writeClients(writer *frameWriter, view *ledger.View, atSeal kv.Reader) erro
 		w.entries.Clients = append(w.entries.Clients, entry)
 		return w.flushIfFull()
 	})
-	return errors.Join(err, w.flushEntries())
+	return state, errors.Join(err, w.flushEntries())
 }
 
 // writeHistory writes the events and the samples of the groups.

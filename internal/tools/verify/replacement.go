@@ -11,10 +11,10 @@ import (
 // replacement is a restore over the live task. The load requests none, but an operator may restore a backup of the run.
 type replacement struct {
 	version uint64
-	// The backup has the groups of BackupVersion, with the updates of the epochs up to BackupEpoch.
-	BackupVersion      uint64 `json:"backup_version"`
-	BackupEpoch        uint64 `json:"backup_epoch"`
-	RemovedUpdateCount int    `json:"removed_update_count"`
+	// The backup has the groups of BackupVersion, but not those updates of a receipt's group from its epoch in FirstOmittedEpochs on.
+	BackupVersion      uint64            `json:"backup_version"`
+	FirstOmittedEpochs map[uint64]uint64 `json:"first_omitted_epochs"`
+	RemovedUpdateCount int               `json:"removed_update_count"`
 	// newIDs has the groups of the backup that had ended, and so returned under another ID.
 	newIDs map[uint64]uint64
 }
@@ -89,7 +89,7 @@ func (l lineage) locateUpdate(receipt api.Receipt, version uint64) uint64 {
 		return l.resolveGroup(receipt.Group, version)
 	}
 	last := l.replacements[generation-1]
-	if receipt.Epoch > last.BackupEpoch || last.BackupVersion >= last.version {
+	if receipt.Epoch >= cmp.Or(last.FirstOmittedEpochs[receipt.Group], last.BackupVersion+1) || last.BackupVersion >= last.version {
 		return 0
 	}
 	group := l.locateUpdate(receipt, last.BackupVersion)

@@ -19,7 +19,7 @@ func buildReplacedHistory(removedCount int, modify func(models map[uint64][]floa
 	}
 	h.Events = append(h.Events, api.Event{
 		Sequence: 3, Type: api.EventRestore, Version: version, Source: operatorSource, Parts: parts,
-		Evidence: fmt.Appendf(nil, `{"backup_version":1,"backup_epoch":1,"removed_update_count":%d}`, removedCount),
+		Evidence: fmt.Appendf(nil, `{"backup_version":1,"removed_update_count":%d}`, removedCount),
 	})
 	list, models := api.GroupList{Version: version}, map[uint64][]float32{}
 	for _, group := range h.GroupLists[1].Groups {

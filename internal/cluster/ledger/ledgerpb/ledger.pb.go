@@ -885,10 +885,10 @@ type CreateTask struct {
 	Events   []*Event  `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
 	// If not 0, the stamp of the blobs. The command is rejected unless a retention record still has it.
 	Stamp uint64 `protobuf:"varint,7,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// Set in a backup, unless it is of an earlier release: the last epoch whose updates it has.
-	BackupEpoch   uint64 `protobuf:"varint,130,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set only in a backup: Retention.first_omitted_epochs.
+	FirstOmittedEpochs map[uint64]uint64 `protobuf:"bytes,131,rep,name=first_omitted_epochs,json=firstOmittedEpochs,proto3" json:"first_omitted_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CreateTask) Reset() {
@@ -963,11 +963,11 @@ func (x *CreateTask) GetStamp() uint64 {
 	return 0
 }
 
-func (x *CreateTask) GetBackupEpoch() uint64 {
+func (x *CreateTask) GetFirstOmittedEpochs() map[uint64]uint64 {
 	if x != nil {
-		return x.BackupEpoch
+		return x.FirstOmittedEpochs
 	}
-	return 0
+	return nil
 }
 
 // ReplaceTask installs the catalog of a backup in a live task. See replace.go.
@@ -991,9 +991,10 @@ type ReplaceTask struct {
 	DroppedUpdateCount uint64 `protobuf:"varint,9,opt,name=dropped_update_count,json=droppedUpdateCount,proto3" json:"dropped_update_count,omitempty"`
 	// In a private task: the task time plus the offset of the windows that the backup's origin can have reached.
 	SpentMilliseconds uint64 `protobuf:"varint,10,opt,name=spent_milliseconds,json=spentMilliseconds,proto3" json:"spent_milliseconds,omitempty"`
-	BackupEpoch       uint64 `protobuf:"varint,11,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Those of the backup.
+	FirstOmittedEpochs map[uint64]uint64 `protobuf:"bytes,13,rep,name=first_omitted_epochs,json=firstOmittedEpochs,proto3" json:"first_omitted_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplaceTask) Reset() {
@@ -1103,11 +1104,11 @@ func (x *ReplaceTask) GetSpentMilliseconds() uint64 {
 	return 0
 }
 
-func (x *ReplaceTask) GetBackupEpoch() uint64 {
+func (x *ReplaceTask) GetFirstOmittedEpochs() map[uint64]uint64 {
 	if x != nil {
-		return x.BackupEpoch
+		return x.FirstOmittedEpochs
 	}
-	return 0
+	return nil
 }
 
 type Task struct {
@@ -1133,7 +1134,7 @@ type Task struct {
 	MaxPersonalSampleVersion uint64 `protobuf:"varint,100,opt,name=max_personal_sample_version,json=maxPersonalSampleVersion,proto3" json:"max_personal_sample_version,omitempty"`
 	// The version of the last ReplaceTask, or 0. It has withdrawn the entries and discarded the models of all earlier versions.
 	ReplacedVersion uint64 `protobuf:"varint,130,opt,name=replaced_version,json=replacedVersion,proto3" json:"replaced_version,omitempty"`
-	// The accepted updates that replacements have removed, in increasing order.
+	// The accepted updates that replacements have removed or a restored backup has omitted, in increasing order.
 	RemovedRanges []*IndexRange `protobuf:"bytes,131,rep,name=removed_ranges,json=removedRanges,proto3" json:"removed_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1260,7 +1261,7 @@ func (x *Task) GetRemovedRanges() []*IndexRange {
 	return nil
 }
 
-// IndexRange has the updates whose Client.index is above after, up to and including last.
+// IndexRange has the updates whose position in the order of publication is above after, up to and including last.
 type IndexRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
@@ -1690,9 +1691,12 @@ type Update struct {
 	// Set by the ledger in a client's first update: Client.former_group.
 	FormerGroup uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
 	// Opaque to the ledger: the size of the body, or 0 if it is unknown.
-	BodyBytes     uint32 `protobuf:"varint,90,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BodyBytes uint32 `protobuf:"varint,90,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
+	// Set by the ledger while a backup awaits its catalog: the update's Client.index, and the record that it replaced.
+	Index          uint64  `protobuf:"varint,91,opt,name=index,proto3" json:"index,omitempty"`
+	PreviousClient *Client `protobuf:"bytes,92,opt,name=previous_client,json=previousClient,proto3" json:"previous_client,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -1849,6 +1853,20 @@ func (x *Update) GetBodyBytes() uint32 {
 		return x.BodyBytes
 	}
 	return 0
+}
+
+func (x *Update) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Update) GetPreviousClient() *Client {
+	if x != nil {
+		return x.PreviousClient
+	}
+	return nil
 }
 
 // UpdateBatch stores the updates that one AcceptBatch added to an epoch, or those of one group that its seal has held.
@@ -2045,9 +2063,7 @@ type Seal struct {
 	// Set by the ledger: the number of RestartEpoch commands.
 	RestartCount uint64 `protobuf:"varint,6,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
 	// The live groups whose updates stay unsealed, in increasing order. The ledger removes those that cannot be held. See hold.go.
-	HeldGroups []uint64 `protobuf:"varint,7,rep,packed,name=held_groups,json=heldGroups,proto3" json:"held_groups,omitempty"`
-	// Set by the ledger while a backup waits for held updates: the updates of later epochs than this one stay unsealed too.
-	LastEpoch     uint64 `protobuf:"varint,8,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	HeldGroups    []uint64 `protobuf:"varint,7,rep,packed,name=held_groups,json=heldGroups,proto3" json:"held_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2129,13 +2145,6 @@ func (x *Seal) GetHeldGroups() []uint64 {
 		return x.HeldGroups
 	}
 	return nil
-}
-
-func (x *Seal) GetLastEpoch() uint64 {
-	if x != nil {
-		return x.LastEpoch
-	}
-	return 0
 }
 
 // Publish replaces the catalog with the result of the sealed epoch.
@@ -2627,10 +2636,12 @@ type Retention struct {
 	Backup bool   `protobuf:"varint,3,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Set by the ledger: the stamp of a creation's blobs.
 	Stamp uint64 `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// Set by the ledger: the epoch of a backup from its seal, and the counters and the version from the publication of its last update.
+	// Set by the ledger: the epoch of a backup's first seal, and the counters and the version once all updates up to it are published.
 	Epoch    uint64    `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Counters *Counters `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`
 	Version  uint64    `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	// Set with version, by Update.group: that version lacks the group's updates of this epoch and of later ones. See backup.go.
+	FirstOmittedEpochs map[uint64]uint64 `protobuf:"bytes,10,rep,name=first_omitted_epochs,json=firstOmittedEpochs,proto3" json:"first_omitted_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Set for a ReplaceTask, which has a stamp too.
 	Replacement bool `protobuf:"varint,8,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	// Set by the ledger: the keys of the clients that were erased since the replacement began.
@@ -2716,6 +2727,13 @@ func (x *Retention) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Retention) GetFirstOmittedEpochs() map[uint64]uint64 {
+	if x != nil {
+		return x.FirstOmittedEpochs
+	}
+	return nil
 }
 
 func (x *Retention) GetReplacement() bool {
@@ -4596,7 +4614,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"DeleteTask\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\"\n" +
-	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\"\xa2\x02\n" +
+	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\"\xb1\x03\n" +
 	"\n" +
 	"CreateTask\x12\x1e\n" +
 	"\n" +
@@ -4606,8 +4624,11 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\x121\n" +
 	"\bcounters\x18\x04 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12*\n" +
 	"\x06events\x18\x05 \x03(\v2\x12.acfl.ledger.EventR\x06events\x12\x14\n" +
-	"\x05stamp\x18\a \x01(\x04R\x05stamp\x12\"\n" +
-	"\fbackup_epoch\x18\x82\x01 \x01(\x04R\vbackupEpochJ\x04\b\x06\x10\a\"\xa2\x04\n" +
+	"\x05stamp\x18\a \x01(\x04R\x05stamp\x12b\n" +
+	"\x14first_omitted_epochs\x18\x83\x01 \x03(\v2/.acfl.ledger.CreateTask.FirstOmittedEpochsEntryR\x12firstOmittedEpochs\x1aE\n" +
+	"\x17FirstOmittedEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x83\x01\"\xb0\x05\n" +
 	"\vReplaceTask\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -4622,8 +4643,11 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0eremoved_ranges\x18\f \x03(\v2\x17.acfl.ledger.IndexRangeR\rremovedRanges\x120\n" +
 	"\x14dropped_update_count\x18\t \x01(\x04R\x12droppedUpdateCount\x12-\n" +
 	"\x12spent_milliseconds\x18\n" +
-	" \x01(\x04R\x11spentMilliseconds\x12!\n" +
-	"\fbackup_epoch\x18\v \x01(\x04R\vbackupEpoch\"\xa8\x04\n" +
+	" \x01(\x04R\x11spentMilliseconds\x12b\n" +
+	"\x14first_omitted_epochs\x18\r \x03(\v20.acfl.ledger.ReplaceTask.FirstOmittedEpochsEntryR\x12firstOmittedEpochs\x1aE\n" +
+	"\x17FirstOmittedEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\f\"\xa8\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -4669,7 +4693,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fdeclared_digest\x18\f \x01(\aR\x0edeclaredDigest\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
-	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xb1\x04\n" +
+	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\x85\x05\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\fR\aattempt\x12\x1f\n" +
@@ -4693,7 +4717,9 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"was_erased\x183 \x01(\bR\twasErased\x12!\n" +
 	"\fformer_group\x18P \x01(\x04R\vformerGroup\x12\x1d\n" +
 	"\n" +
-	"body_bytes\x18Z \x01(\rR\tbodyBytesB\f\n" +
+	"body_bytes\x18Z \x01(\rR\tbodyBytes\x12\x14\n" +
+	"\x05index\x18[ \x01(\x04R\x05index\x12<\n" +
+	"\x0fprevious_client\x18\\ \x01(\v2\x13.acfl.ledger.ClientR\x0epreviousClientB\f\n" +
 	"\n" +
 	"_alignment\"\x88\x01\n" +
 	"\vUpdateBatch\x12\x14\n" +
@@ -4711,7 +4737,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\aforeign\x18\r \x01(\bR\aforeign\x12\x1b\n" +
 	"\trunner_up\x18\x0e \x01(\x04R\brunnerUp\x12#\n" +
 	"\rincludes_head\x18\x0f \x01(\bR\fincludesHead\x12\x18\n" +
-	"\ametrics\x18x \x01(\fR\ametricsJ\x04\b\x04\x10\x05J\x04\b\b\x10\r\"\xb8\x02\n" +
+	"\ametrics\x18x \x01(\fR\ametricsJ\x04\b\x04\x10\x05J\x04\b\b\x10\r\"\x9f\x02\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x14elapsed_milliseconds\x18\x02 \x01(\x04R\x13elapsedMilliseconds\x12:\n" +
@@ -4720,9 +4746,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\aadvance\x18\x05 \x01(\v2\x14.acfl.ledger.OutcomeR\aadvance\x12#\n" +
 	"\rrestart_count\x18\x06 \x01(\x04R\frestartCount\x12\x1f\n" +
 	"\vheld_groups\x18\a \x03(\x04R\n" +
-	"heldGroups\x12\x1d\n" +
-	"\n" +
-	"last_epoch\x18\b \x01(\x04R\tlastEpoch\"\x8b\x03\n" +
+	"heldGroupsJ\x04\b\b\x10\t\"\x8b\x03\n" +
 	"\aPublish\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\n" +
@@ -4769,7 +4793,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\aR\tnamespace\x122\n" +
 	"\aclients\x18\x02 \x03(\v2\x18.acfl.ledger.ClientEntryR\aclients\x12*\n" +
 	"\x06events\x18\x03 \x03(\v2\x12.acfl.ledger.EventR\x06events\x122\n" +
-	"\asamples\x18< \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\"\x89\x02\n" +
+	"\asamples\x18< \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\"\xb2\x03\n" +
 	"\tRetention\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x04R\x04node\x12\x16\n" +
@@ -4777,9 +4801,14 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\x04R\x05stamp\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x121\n" +
 	"\bcounters\x18\x06 \x01(\v2\x15.acfl.ledger.CountersR\bcounters\x12\x18\n" +
-	"\aversion\x18\a \x01(\x04R\aversion\x12 \n" +
+	"\aversion\x18\a \x01(\x04R\aversion\x12`\n" +
+	"\x14first_omitted_epochs\x18\n" +
+	" \x03(\v2..acfl.ledger.Retention.FirstOmittedEpochsEntryR\x12firstOmittedEpochs\x12 \n" +
 	"\vreplacement\x18\b \x01(\bR\vreplacement\x12%\n" +
-	"\x0eerased_clients\x18\t \x03(\fR\rerasedClients\"\x7f\n" +
+	"\x0eerased_clients\x18\t \x03(\fR\rerasedClients\x1aE\n" +
+	"\x17FirstOmittedEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x7f\n" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
 	"\x15duration_milliseconds\x18\x02 \x01(\x04R\x14durationMilliseconds\x12%\n" +
@@ -4966,7 +4995,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -5016,6 +5045,9 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Checkpoint)(nil),       // 45: acfl.ledger.Checkpoint
 	(*Event)(nil),            // 46: acfl.ledger.Event
 	(*GroupSample)(nil),      // 47: acfl.ledger.GroupSample
+	nil,                      // 48: acfl.ledger.CreateTask.FirstOmittedEpochsEntry
+	nil,                      // 49: acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
+	nil,                      // 50: acfl.ledger.Retention.FirstOmittedEpochsEntry
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	9,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
@@ -5045,58 +5077,62 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	37, // 24: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
 	36, // 25: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
 	46, // 26: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	37, // 27: acfl.ledger.ReplaceTask.catalog:type_name -> acfl.ledger.Catalog
-	46, // 28: acfl.ledger.ReplaceTask.event:type_name -> acfl.ledger.Event
-	32, // 29: acfl.ledger.ReplaceTask.clients:type_name -> acfl.ledger.ClientEntry
-	12, // 30: acfl.ledger.ReplaceTask.removed_ranges:type_name -> acfl.ledger.IndexRange
-	14, // 31: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	13, // 32: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
-	12, // 33: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
-	16, // 34: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	18, // 35: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	17, // 36: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	33, // 37: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	18, // 38: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	25, // 39: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
-	38, // 40: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	23, // 41: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	46, // 42: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	25, // 43: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	47, // 44: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 45: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	32, // 46: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	46, // 47: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	47, // 48: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	36, // 49: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
-	33, // 50: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	11, // 51: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	21, // 52: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	24, // 53: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	34, // 54: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	24, // 55: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	28, // 56: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
-	29, // 57: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
-	30, // 58: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
-	38, // 59: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	45, // 60: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	44, // 61: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	40, // 62: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
-	42, // 63: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
-	43, // 64: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
-	39, // 65: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
-	41, // 66: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
-	40, // 67: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
-	41, // 68: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
-	41, // 69: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
-	38, // 70: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	38, // 71: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	40, // 72: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
-	46, // 73: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	48, // 27: acfl.ledger.CreateTask.first_omitted_epochs:type_name -> acfl.ledger.CreateTask.FirstOmittedEpochsEntry
+	37, // 28: acfl.ledger.ReplaceTask.catalog:type_name -> acfl.ledger.Catalog
+	46, // 29: acfl.ledger.ReplaceTask.event:type_name -> acfl.ledger.Event
+	32, // 30: acfl.ledger.ReplaceTask.clients:type_name -> acfl.ledger.ClientEntry
+	12, // 31: acfl.ledger.ReplaceTask.removed_ranges:type_name -> acfl.ledger.IndexRange
+	49, // 32: acfl.ledger.ReplaceTask.first_omitted_epochs:type_name -> acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
+	14, // 33: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	13, // 34: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	12, // 35: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
+	16, // 36: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	18, // 37: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	17, // 38: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	33, // 39: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	33, // 40: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
+	18, // 41: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	25, // 42: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
+	38, // 43: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	23, // 44: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	46, // 45: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	25, // 46: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	47, // 47: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 48: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	32, // 49: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	46, // 50: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	47, // 51: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	36, // 52: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
+	50, // 53: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
+	33, // 54: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	11, // 55: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	21, // 56: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	24, // 57: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	34, // 58: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	24, // 59: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	28, // 60: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
+	29, // 61: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
+	30, // 62: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
+	38, // 63: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	45, // 64: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	44, // 65: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	40, // 66: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
+	42, // 67: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
+	43, // 68: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
+	39, // 69: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
+	41, // 70: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
+	40, // 71: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
+	41, // 72: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
+	41, // 73: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
+	38, // 74: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	38, // 75: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	40, // 76: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
+	46, // 77: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -5134,7 +5170,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,9 +81,7 @@ func (r *Retention) Close(ctx context.Context) {
 	r.ledger.machine.retentions.Delete(r.ID)
 	r.mutex.Lock()
 	r.isClosed = true
-	if r.atSeal != nil {
-		_ = r.atSeal.Close()
-	}
+	r.closeSnapshot()
 	r.mutex.Unlock()
 	if r.ledger.GetView().FindRetention(r.ID) != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), deletionTimeout)
@@ -92,41 +90,46 @@ func (r *Retention) Close(ctx context.Context) {
 	}
 }
 
-// WaitForBackup returns the stored state at the seal of the backup's epoch, and the view with the catalog and the counters
-// that have exactly the updates up to it. The caller closes the snapshot.
+// WaitForBackup returns a view in which the record has its catalog, and the stored state at the seal of that catalog's epoch.
+// The caller closes the snapshot.
 func (r *Retention) WaitForBackup(ctx context.Context) (consensus.Snapshot, *ledger.View, error) {
-	view, err := r.ledger.WaitForView(ctx, func(view *ledger.View) bool {
-		record := view.FindRetention(r.ID)
-		return record == nil || record.Counters != nil
-	})
+	view, err := r.ledger.WaitForView(ctx, func(view *ledger.View) bool { return !ledger.IsAwaitingCatalog(view.FindRetention(r.ID)) })
 	if err != nil {
 		return nil, nil, err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	record, atSeal := view.FindRetention(r.ID), r.atSeal
-	if record == nil || atSeal == nil || r.sealedEpoch != record.Epoch || view.Control.Task.ReplacedVersion > record.Version {
+	if record == nil || atSeal == nil || r.sealedEpoch != record.Version || view.Control.Task.ReplacedVersion > record.Version {
 		return nil, nil, ErrSealMissed
 	}
-	published := *view
-	published.Catalog, published.Counters = view.FindCatalog(record.Version), ledger.DecodeCounters(record.Counters)
 	r.atSeal = nil
-	return atSeal, &published, nil
+	return atSeal, view, nil
 }
 
-// captureSeals takes a snapshot for each backup of this process whose epoch the last command has sealed. No command is applied meanwhile.
+// captureSeals replaces the snapshot of each backup of this process that awaits its catalog, if the last command has sealed an epoch.
+// No command is applied meanwhile.
 func (m *stateMachine) captureSeals(previous, next *committedState) {
 	m.retentions.Range(func(_, value any) bool {
 		r := value.(*Retention)
 		before, after := previous.findTask(r.ledger.taskNumber).view, next.findTask(r.ledger.taskNumber).view
-		epoch := after.FindRetention(r.ID).GetEpoch()
+		epoch := after.Control.Sealed.GetEpoch()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if epoch != 0 && before.GetOpenEpoch() == epoch && r.sealedEpoch == 0 && !r.isClosed {
+		if before.GetOpenEpoch() == epoch && ledger.IsAwaitingCatalog(after.FindRetention(r.ID)) && !r.isClosed {
+			r.closeSnapshot()
 			// After a failure, WaitForBackup finds no snapshot.
 			r.atSeal, _ = r.ledger.Replica.NewSnapshot()
 			r.sealedEpoch = epoch
 		}
 		return true
 	})
+}
+
+// closeSnapshot requires r.mutex.
+func (r *Retention) closeSnapshot() {
+	if r.atSeal != nil {
+		_ = r.atSeal.Close()
+		r.atSeal = nil
+	}
 }
