@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. It describes the code of its date;
-[the manual](../README.md#documentation) describes today's. [bugs/](bugs) has one entry for each bug.
+[the manual](../README.md#documentation) describes today's. [bugs/](bugs) has one entry for each bug. Its scripts, and IDs of promises such as L20, are its finder's and not in this repository.
 *Replaced* marks a design that the code no longer has, and *partly replaced* one of which some remains.
 
 ## Consensus and recovery

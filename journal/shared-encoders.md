@@ -1,6 +1,6 @@
 # One node packs each download
 
-**Problem.** Every node read every head and packed every model and difference: 32 to 98 ms a check-in at 8 million parameters in the design's measurement.
+**Problem.** Every node read every head and packed every model and difference: 32 to 98 ms a check-in at 8 million parameters in an earlier measurement.
 Every node also kept every group's bases in 768 MiB, which is one base a group at 240 groups of 6.4 million. A phone's base is a day old, and sometimes a week.
 
 | Option | Outcome |

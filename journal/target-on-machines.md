@@ -7,7 +7,7 @@ Local runs of `scripts/measure-load` hold about a thirtieth of that: the full st
 2. Which resource binds first at that rate, with 12 nodes and with 8: the links, the processors or the disks?
 
 The smallest cluster that answers them has the target's 12 nodes of 8 cores, and 6 load machines of 8 cores, whose links each carry a sixth of the 1.5 GB/s of the phones.
-A third question was added while it ran, since the local machine was too busy for latencies: does [batching](flush-interval.md) keep the p99 of the brief's load?
+A third question was added while it ran, since the local machine was too busy for latencies: does [batching](flush-interval.md) keep the p99 of the load of 0.3.1?
 [docs/performance.md](../docs/performance.md) has the method. The cluster was held for an hour.
 
 ## The target

@@ -1,6 +1,6 @@
 # Tests that had been weakened
 
-Found by an independent review (a model): N7.3.
+Found by an independent review (a model).
 
 | Test | Now |
 |---|---|
@@ -22,7 +22,7 @@ The audit now judges each release's own sum, as `canaries` does, and not the who
 
 `-privacy.full` of `internal/serve/node`, which CI does not run, failed in 0.3.0 too, with -0.03 at an earlier marker against a limit of 0.025. A repeated sum would give about +1.
 The first guess, the step's backoff, was wrong: it was 0. Each round merges an untrained group by its noisy mass, which shrank a value of about 100 by 0.2% in the failing round.
-The test's observer now follows that one factor. The first version allowed any factor above 0.9, and the independent tester `vectors` (a model) showed that a merge that shrinks by 8% then passed.
+The test's observer now follows that one factor. The first version allowed any factor above 0.9, and an independent tester (a model) showed that a merge that shrinks by 8% then passed.
 The factor is now bounded by the two groups' masses. The other limits are unchanged.
 
 ## `TestInvalidJWKSNamesItsCause`

@@ -1,6 +1,6 @@
 # The leader aborted only one abandoned restore
 
-**Found by** the independent tester `http` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** If the node of a second restore was killed within 10 s of an abort, its blobs stayed on every node.
 

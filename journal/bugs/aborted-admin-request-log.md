@@ -1,6 +1,6 @@
 # An aborted admin request was not logged
 
-**Found by** the independent tester `access` (a model). A caller read the first megabyte of a backup, which holds the
+**Found by** an independent tester (a model). A caller read the first megabyte of a backup, which holds the
 client table, and closed the connection. No node logged the request.
 
 **Cause.** A reply that fails after its header ends in `panic(http.ErrAbortHandler)`, which skipped the log statement.

@@ -1,7 +1,7 @@
 # A node that missed membership changes never learned the members
 
-Found by the independent testers `storage` and `operator` (models). A node that was down while its peers were exchanged stayed `starting`. With one
-more fault, a running majority elected no leader (N3.6).
+Found by independent testers (models). A node that was down while its peers were exchanged stayed `starting`. With one
+more fault, a running majority elected no leader.
 
 ## Cause
 

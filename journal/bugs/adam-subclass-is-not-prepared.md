@@ -1,6 +1,6 @@
 # A subclass of Adam that calls its base was no longer prepared
 
-**Found by** the independent tester `devices` (a model), with an `AdamW` whose `step` clips the gradients. 0.3.0 prepared it, and its served loss after 40 rounds was 0.13 to 0.35 lower in 6 of 6 seeds.
+**Found by** an independent tester (a model), with an `AdamW` whose `step` clips the gradients. 0.3.0 prepared it, and its served loss after 40 rounds was 0.13 to 0.35 lower in 6 of 6 seeds.
 
 **Cause.** [An earlier fix](prepared-adam-variants.md) skipped every subclass that overrides `step`, since one that computes the update itself can have another state.
 
@@ -14,15 +14,15 @@ The cases `IndirectAdam` and `ReimplementedAdam` of `test_mean_update_raises_a_t
 
 **Tests.** `test_subclass_that_calls_the_standard_step_is_prepared` failed before. `test_subclass_with_its_own_step_and_state_is_unchanged` keeps the earlier fix. In the tester's script the loss is now 0.00, 0.00 and 0.07 above that of 0.3.0, and the control's 0.01 below.
 
-**Regressions of the fix.** The independent tester `fixes` (a model) found that a model passed to `step` was taken for a closure, and that an override which reads the step count raised `KeyError`. A module is now no closure, and an override that names `state` is not prepared.
+**Regressions of the fix.** An independent tester (a model) found that a model passed to `step` was taken for a closure, and that an override which reads the step count raised `KeyError`. A module is now no closure, and an override that names `state` is not prepared.
 `test_module_that_is_passed_to_step_is_no_closure` and `test_subclass_that_reads_the_step_count_is_unchanged` failed before.
 
 **Open, as in 0.3.0.** An override that divides the gradients by 1,024 hardly learns, since the floor precedes it. PyTorch has no public hook between an override and its base. `test_subclass_that_unscales_gradients_keeps_its_step_size` is the expected failure.
 
-**Further regressions.** The independent tester `last` (a model) showed the same two errors with the step count in a helper method, and with a function that takes an argument. Every method of the subclass now counts, and a wrapped function keeps its arguments.
+**Further regressions.** An independent tester (a model) showed the same two errors with the step count in a helper method, and with a function that takes an argument. Every method of the subclass now counts, and a wrapped function keeps its arguments.
 A step hook that waits for the count 1 still fails, although 0.3.0 ran it, because the prepared state starts at a high count. `test_hook_can_create_its_state_at_the_first_step` is the expected failure.
 
-The independent tester `final` (a model) found that a subclass without its own `step` was skipped for another method, which is fixed, and that a callable argument loses its attributes.
-Wrapping only a parameter named `closure` is undone: the independent tester `review` (a model) showed that a closure of another name then silently hardly trained. `test_closure_of_a_subclass_precedes_the_floor` covers that, and a closure that follows a model. `test_callable_that_is_passed_to_step_keeps_its_attributes` is an expected failure.
+An independent tester (a model) found that a subclass without its own `step` was skipped for another method, which is fixed, and that a callable argument loses its attributes.
+Wrapping only a parameter named `closure` is undone: an independent tester (a model) showed that a closure of another name then silently hardly trained. `test_closure_of_a_subclass_precedes_the_floor` covers that, and a closure that follows a model. `test_callable_that_is_passed_to_step_keeps_its_attributes` is an expected failure.
 A module-level function that waits for the count 1 fails as the hook does. The fix stays, because that error is loud and rare, whereas the old bug silently trained a worse model.
 An override that adds a penalty to the gradients took steps 1.4 times as large as without the preparation, for the same reason as the one that divides them.

@@ -1,6 +1,6 @@
 # Approvals served a rejected model, and left it stale
 
-**Found by** the independent testers `learning` and `epochs` (models), with `approval_serves_rejected_model.py` and `approved_model_counts_as_stale.py` (two parts of N2.12).
+**Found by** independent testers (models), with `approval_serves_rejected_model.py` and `approved_model_counts_as_stale.py`.
 
 | Symptom | Cause | Fix | Test that failed before |
 |---|---|---|---|

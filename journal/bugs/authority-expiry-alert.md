@@ -1,6 +1,6 @@
 # The authority expired without an alert
 
-**Found by** the independent tester `deploy` (a model). After `acfl init renew` in the authority's last two years,
+**Found by** an independent tester (a model). After `acfl init renew` in the authority's last two years,
 `acfl_certificate_expiry_timestamp_seconds` reported 730 days until every new TLS connection failed.
 
 **Cause.** `GetExpiry` read only the leaf certificates.

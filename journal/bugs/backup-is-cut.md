@@ -1,6 +1,6 @@
-# A backup was cut by its node's limits and by restarts (N6.2, K15)
+# A backup was cut by its node's limits and by restarts (K15)
 
-**Found by** the independent testers `operator` and `known` (models).
+**Found by** independent testers (models).
 
 | Trigger | Cause | Fix | Test that fails without it |
 |---|---|---|---|
@@ -12,5 +12,5 @@
 
 **Lead.** `renewLeases` counts zero replies as success. That loses nothing: a collected blob fails the backup with an error.
 
-**Second find.** The independent tester `check-edge` (a model) paused `curl`, which uses HTTP/2, for 260 s, and the connection's own write timeout cut the backup.
+**Second find.** An independent tester (a model) paused `curl`, which uses HTTP/2, for 260 s, and the connection's own write timeout cut the backup.
 A backup now suspends the write deadlines of its TLS connection (`TestSuspendedWriteDeadlineDoesNotExpire`). Unencrypted HTTP/2, which only loopback offers, keeps that timeout.

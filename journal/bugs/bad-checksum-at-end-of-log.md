@@ -1,7 +1,7 @@
 # A bad checksum at the end of the log, or an old image, lost acknowledged updates
 
-Found by the independent tester `known` (a model). Two of three nodes acknowledged 10 updates and crashed. One got a flipped bit near the end of its
-WAL, or an older image, and started with the third node before the former leader. They elected a leader without 1 of the updates, or all 10 (N1.6).
+Found by an independent tester (a model). Two of three nodes acknowledged 10 updates and crashed. One got a flipped bit near the end of its
+WAL, or an older image, and started with the third node before the former leader. They elected a leader without 1 of the updates, or all 10.
 
 ## Cause
 
@@ -27,7 +27,7 @@ Failing without the fix: `TestBadChecksumWaitsForPeersThatIntersectEveryMajority
 
 ## A torn write made a bare majority wait
 
-The independent reviewer `check-docs` (a model) pointed out that the wait after a torn write in a recycled WAL breaks the promise that a majority on intact disks
+An independent reviewer (a model) pointed out that the wait after a torn write in a recycled WAL breaks the promise that a majority on intact disks
 restarts. The store now deletes a WAL instead of reusing it, so only zeros or the file's end follow a torn write (`TestNewWALHasNoEarlierContent`, which fails
 without that). Each fsync then also extends the file; [the benchmark](../cost-of-fixes-0.3.1.md) includes that.
 

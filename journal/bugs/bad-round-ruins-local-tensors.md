@@ -1,6 +1,6 @@
 # One round with a wrong learning rate ruined the local tensors
 
-**Found by** the independent tester `devices` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** `learning_rate` was 10 instead of 0.1 for one round. The test loss of devices with a personal head rose from 0.44 to 41 after the correction, and was 13 ten rounds later.
 

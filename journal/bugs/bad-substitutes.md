@@ -1,6 +1,6 @@
 # Bad substitutes, and a first release that replaced a good one
 
-**Found by** the developers (K1, K2), and reproduced by the independent tester `known` (a model) with `k01_substitute_spreads_bad_model.py` and `k02_first_release_replaces_substitute.py` (N2.9).
+**Found by** the developers (K1, K2), and reproduced by an independent tester (a model) with `k01_substitute_spreads_bad_model.py` and `k02_first_release_replaces_substitute.py`.
 
 **A bad release reached the followers.** A paused dialect got its language's model. When the language's data turned faulty, the dialect's error rose from 0.18 to 4, since a substitute was always its group's latest release.
 
@@ -14,7 +14,7 @@ If most of a new group's updates were trained from another model, its first rele
 
 **Cost.** A following group stores up to two more models, its sampled clients evaluate one more, and it follows a few reports late. [Foreign clients](foreign-clients.md) has the workloads.
 
-The independent tester `check-learning` (a model) showed with `pin_ends_with_source_group.py` that a pin ended when its group was merged, and the retained bad model arrived: 0.22 to 2.02.
+An independent tester (a model) showed with `pin_ends_with_source_group.py` that a pin ended when its group was merged, and the retained bad model arrived: 0.22 to 2.02.
 A pin now lasts while that group's model is retained (`TestPinOutlastsTheMergeOfItsGroup`). It still ends after 3 days of updates without a report, since it could otherwise never advance, and at a [merge into the pinning group](merge-serves-pinned-model.md).
 
 **An idle group lost its pin**, since those 3 days also passed without any update. Only the time in which the group has updates now counts, with a gap as at most one day.

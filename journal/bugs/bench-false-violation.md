@@ -1,6 +1,6 @@
 # `acfl bench` reported a violation on a correct cluster
 
-**Found by** the independent tester `check-scale` (a model).
+**Found by** an independent tester (a model).
 
 **Cause.** It compared a stored receipt with the upload's reply, including that reply's request for an evaluation.
 

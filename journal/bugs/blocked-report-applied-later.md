@@ -1,6 +1,6 @@
 # An evaluation report could count after its `client_blocked` refusal
 
-**Found by** the independent tester `history` (a model), as a lead from reading. `blocked_report_applies.py` then showed it on three processes.
+**Found by** an independent tester (a model), as a lead from reading. `blocked_report_applies.py` then showed it on three processes.
 
 **Symptom.** A follower that had not yet received a block proposed a report, heard nothing for 0.6 s, and proposed it again. The operator unblocked the client between the two copies. The client got 403, and the trial counted its report.
 

@@ -1,6 +1,6 @@
-# Blocks and unblocks missed restored and inherited tasks (N4.8)
+# Blocks and unblocks missed restored and inherited tasks
 
-**Found by** the independent testers `history`, `access` and `deploy` (models).
+**Found by** independent testers (models).
 
 | Symptom | Cause | Fix | Test, which failed before it |
 |---|---|---|---|

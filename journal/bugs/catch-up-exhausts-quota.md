@@ -1,6 +1,6 @@
 # After a pause, a node refused every upload below the quota
 
-**Found by** the independent tester `history` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** At 80 updates a second and a quota of 100, a follower that was paused for 15 s answered 429 for 25 s. A partition did the same. Release 0.3.0 did not.
 

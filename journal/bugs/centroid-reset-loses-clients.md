@@ -1,6 +1,6 @@
 # After the reset of a centroid, its clients got the initial model
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** They moved to another group in 4 of 5 runs.
 

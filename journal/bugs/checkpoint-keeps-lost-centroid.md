@@ -1,6 +1,6 @@
 # A merge's checkpoint kept a lost centroid
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** After the reset of a centroid, all nodes stayed `repairing`, no backup ended, and an emptied node could not vote.
 

@@ -1,6 +1,6 @@
-# The libraries used another task's bodies (N1.2, the libraries' part, and N5.5)
+# The libraries used another task's bodies
 
-**Found by** the independent tester `clients` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** After a task was deleted and created again, devices stored the old reference under the new task, and `get_group_model` added the new task's offsets to the old reference.
 

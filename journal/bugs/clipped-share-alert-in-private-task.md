@@ -1,6 +1,6 @@
 # The recommended clip norm fired an alert
 
-**Found by** the independent tester `operator` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A private task whose `clip_norm` is 0.6 times the median norm clipped 86% of its deltas, which met the condition of `AcflGroupNotLearning` permanently.
 

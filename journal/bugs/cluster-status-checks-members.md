@@ -1,7 +1,7 @@
 # `acfl cluster status` succeeded with a dead member
 
-Found by the independent tester `operator` (a model). Through one endpoint the command exited with 0 while a member was dead, although the membership
-and upgrade procedures wait for that status (N6.1).
+Found by an independent tester (a model). Through one endpoint the command exited with 0 while a member was dead, although the membership
+and upgrade procedures wait for that status.
 
 ## Cause
 

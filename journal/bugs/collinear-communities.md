@@ -1,6 +1,6 @@
 # Communities on one line were not split
 
-Found by the independent tester `known` (a model): N2.15 and K34.
+Found by an independent tester (a model): K34.
 
 - **How it showed.** Three communities of 40 stayed in one group, with an error of 0.6.
 - **Cause.** One side of any cut holds two communities. The separation was 2.7, against 27 for two neighbors alone.

@@ -1,6 +1,6 @@
-# A loop of flushes or operations failed large uploads (the rest of N3.7)
+# A loop of flushes or operations failed large uploads
 
-**Found by** the independent tester `storage` (a model) for erasures; flushes and operations had the same cause.
+**Found by** an independent tester (a model) for erasures; flushes and operations had the same cause.
 
 **Cause.** Each command seals an epoch at once, and an empty epoch is published in milliseconds. An upload that outlasts the epoch after its stamp is fenced.
 
@@ -13,6 +13,6 @@
 **Test.** `TestLoopOfOperatorCommandsFencesNoLargeUpload`: without the fix, the upload failed under each of its three loops.
 
 **A regression.** The wait began again for each new epoch, so with an interval below that duration, as by default above 2.1 million parameters, a backup never
-sealed one (the independent tester `check-storage`, a model). A caller now waits once (`TestLargeTaskIsBackedUpUnderShortInterval`).
-A rejected seal still began a new wait, so with an interval barely above that duration the leader's seal came first every time (the independent tester `operator`, a model).
+sealed one (an independent tester, a model). A caller now waits once (`TestLargeTaskIsBackedUpUnderShortInterval`).
+A rejected seal still began a new wait, so with an interval barely above that duration the leader's seal came first every time (an independent tester, a model).
 Only the first attempt now waits (`TestBackupFinishesIfIntervalBarelyExceedsMinEpochDuration`). The tester's backups take 1.3 to 2.2 s, and took 84 s or more.

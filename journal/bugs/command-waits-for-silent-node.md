@@ -1,6 +1,6 @@
-# Commands waited forever for a paused node (N6.2)
+# Commands waited forever for a paused node
 
-**Found by** the independent tester `deploy` (a model).
+**Found by** an independent tester (a model).
 
 **Cause.** A request that is sent once, such as a backup, a restore or an operation, had no watchdog. TCP keep-alives are answered for a paused process.
 

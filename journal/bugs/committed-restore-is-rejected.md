@@ -1,6 +1,6 @@
 # A restore that had taken effect was reported as refused
 
-**Found by** the independent tester `history` (a model), as a lead from reading. `committed_restore_is_rejected.py` then showed it on three processes.
+**Found by** an independent tester (a model), as a lead from reading. `committed_restore_is_rejected.py` then showed it on three processes.
 
 **Symptom.** A follower proposed the last step of a restore, and was cut off while the others wrote over 80 MiB of log. The task existed, and the request ended with a definite refusal: `operation_rejected` for the default task, and `unavailable` for a named one.
 

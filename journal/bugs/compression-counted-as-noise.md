@@ -1,6 +1,6 @@
 # A compressed result counted as noise
 
-**Found by** the independent tester `check-clients` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** PyTorch Flower clients that round their result to 8 bits, or have an adaptive optimizer of their own, got the direction of training as their signature. One language split by amount of data.
 
@@ -18,7 +18,7 @@ If zero gradients give NaN, those trainings get a nonzero constant.
 
 ## Error feedback with an adaptive scale
 
-The independent tester `clients` (a model) showed that sign compression with error feedback split one community 20 to 20, a regression against 0.3.0.
+An independent tester (a model) showed that sign compression with error feedback split one community 20 to 20, a regression against 0.3.0.
 Its scale follows the residual, so an element had three distinct values.
 
 **Fix.** An element counts only if it and two adjacent ones also have three levels within one training. A change whose norm shrinks by over a third in each training does not count.

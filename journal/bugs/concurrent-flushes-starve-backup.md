@@ -1,6 +1,6 @@
 # Concurrent flushes starve a follower's backup and stall the task time (open)
 
-**Found by** the independent tester `resets` (a model), on three processes with a round trip of 40 ms.
+**Found by** an independent tester (a model), on three processes with a round trip of 40 ms.
 
 **Symptom.** With four loops of `POST /v1/flush` on the leader, a follower's backup sent nothing in 60 s. With three loops it took up to 28.5 s, and with one 1.2 s.
 In some runs the task time advanced by only 12 of 40 s, or 4.5 of 40 s in a private task. Every receipt was applied exactly once.

@@ -1,6 +1,6 @@
 # Connection resets on a minority's links stalled publication
 
-**Found by** the independent tester `history` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** On 12 processes, 5% of the packets on the links of 5 followers were answered with a TCP reset for 30 s. Uploads continued, but no version was published for 21 s;
 in the finder's run, for the whole fault of 25 s. No update was lost.
@@ -29,7 +29,7 @@ With larger models or 12 nodes the processors were saturated, and even a run wit
 
 **Cost.** A node gets no work for up to 40 s after its last reset, instead of 10 s. Three restarts in 30 s count as resets.
 
-**Cost if all links are reset.** The independent tester `resets` (a model) found that the check then excludes nodes that are no worse than the others, or makes the leader resign without a gain.
+**Cost if all links are reset.** An independent tester (a model) found that the check then excludes nodes that are no worse than the others, or makes the leader resign without a gain.
 The probable causes are that only the links that have reached three resets are divided, and that a link without a probe result counts as fast. Each result is one run of the tester:
 
 | Fault on every link | Before | After |

@@ -1,7 +1,7 @@
 # A process on a copied data directory displaced the member
 
-Found by the independent tester `storage` (a model). A copy of a follower's directory, run for 5 s on other ports, cut the follower off while it still
-reported ready. Copies of all nodes made the live nodes discard their ledgers (N1.4).
+Found by an independent tester (a model). A copy of a follower's directory, run for 5 s on other ports, cut the follower off while it still
+reported ready. Copies of all nodes made the live nodes discard their ledgers.
 
 ## Cause
 

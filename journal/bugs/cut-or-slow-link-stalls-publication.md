@@ -1,6 +1,6 @@
-# One cut or slow link stopped publication (N3.1)
+# One cut or slow link stopped publication
 
-**Found by** the independent testers `storage` and `epochs` (models).
+**Found by** independent testers (models).
 
 **How it showed.** With the link between two followers cut, no epoch was published, and after 30 s every node refused uploads.
 With one follower's uplink at 16 KB/s, epochs took up to 62 s.

@@ -1,4 +1,4 @@
-# The dashboard stated falsehoods (N6.6)
+# The dashboard stated falsehoods
 
 **Found by** an independent tester (a model), in a browser.
 

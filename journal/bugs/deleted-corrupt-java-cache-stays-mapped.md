@@ -1,6 +1,6 @@
 # Deleting a corrupt Java cache file frees no space
 
-**Found by** the independent tester `files` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A corrupt `frozen.acfl` is still mapped when it is deleted. Without space for two copies, three calls fail.
 

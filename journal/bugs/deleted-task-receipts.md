@@ -1,6 +1,6 @@
-# A lagging node answered uploads from a deleted task (N1.1)
+# A lagging node answered uploads from a deleted task
 
-**Found by** the independent testers `clients` and `history` (models).
+**Found by** independent testers (models).
 
 **Symptom.** A node that was paused while a task was deleted and created or restored again gave receipts for updates that no task
 applied. It also gave `sequence_conflict`, on which a library renumbered a body that was then applied twice.

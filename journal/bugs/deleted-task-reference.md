@@ -1,6 +1,6 @@
-# A partitioned node served a deleted task's reference (N1.2, the node's part)
+# A partitioned node served a deleted task's reference
 
-**Found by** the independent testers `clients`, `history` and `deploy` (models).
+**Found by** independent testers (models).
 
 **Symptom.** Devices and nginx stored the old reference under the new task, and decoded every packed model against it.
 

@@ -1,6 +1,6 @@
-# Trained weights were deployed with the initial statistics (N5.6)
+# Trained weights were deployed with the initial statistics
 
-**Found by** the independent testers `devices` and, for `spectral_norm`, `libraries` (models).
+**Found by** independent testers (models).
 
 **Symptom.** A BatchNorm model on a device without data, and an InstanceNorm model on any device, predicted worse than a uniform guess. A weight under `spectral_norm` was divided by a wrong norm.
 

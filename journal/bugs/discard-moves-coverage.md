@@ -1,6 +1,6 @@
 # The discard of a lost coverage serves a model to clients that it did not cover
 
-**Found by** the independent tester `operator` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** Every copy of a coverage was damaged after a split or a merge. After the discard, a community got another's model: its loss was 1.87 after the split and 1.55 after the merge, against 0.895 for the initial model.
 After the merge, one round of loss reports ended that. After the split, whose releases were paused, three rounds did not: a client with a similarity of 1 does not evaluate the initial model.

@@ -1,6 +1,6 @@
 # A discard knew only some kinds of blob
 
-**Found by** the independent tester `recovery`, and then an enumeration of the vectors by the developer `blobs` (a model).
+**Found by** an independent tester, and then an enumeration of the vectors by a developer (a model).
 
 **Symptom.** After the loss of any vector but a buffer's or a live centroid, the discard was rejected. The task stalled, a group stopped releasing, or every backup failed. With a lost buffer, the discard also dropped the stalled epoch's intact updates.
 
@@ -16,6 +16,6 @@ If every voter answers, a lost buffer is removed in the same epoch, whose update
 **Open.** While a voter is down, a lost buffer stays, and the stalled epoch's updates of its group are dropped (`TestDiscardKeepsStalledUpdateOfLostBufferWhileVoterIsDown`). Keeping both needs a second buffer that folds, rollbacks, erasures and private windows would all have to handle. It was not tried.
 From reading the code: a group that copies another's lost served model for a comparison or a pin, before that is replaced, can need another discard.
 
-**Mutants.** The independent tester `vectors` (a model) found three mutants that passed the tests. Each now fails one:
+**Mutants.** An independent tester (a model) found three mutants that passed the tests. Each now fails one:
 serving the working model in place of a lost served model (`TestPrivateGroupNeverServesWorkingModelAfterLossOfModels`),
 replacing models while a voter is absent (`TestLostModelsAreKeptUntilEveryVoterIsReachable`), and skipping the confirmation (`TestVectorIsNotLostWithoutConfirmation`).

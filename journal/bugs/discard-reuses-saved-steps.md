@@ -1,6 +1,6 @@
 # The discard of a stalled epoch missed idle groups
 
-**Found by** the independent tester `discard` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** The stall ended, but backups failed until another discard.
 

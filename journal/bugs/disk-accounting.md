@@ -1,6 +1,6 @@
-# Rejoined nodes refused uploads, and an empty node exited on a full disk (N3.10)
+# Rejoined nodes refused uploads, and an empty node exited on a full disk
 
-**Found by** the independent testers `epochs` and `storage` (models).
+**Found by** independent testers (models).
 
 | How it showed | Cause | Fix | Test, which failed without it |
 |---|---|---|---|

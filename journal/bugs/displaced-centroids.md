@@ -1,6 +1,6 @@
 # One signature, or a partial discard, displaced a centroid
 
-Found by the independent testers `access` and `operator` (models): N2.7. In both cases a dialect's clients went to another group's model.
+Found by independent testers (models). In both cases a dialect's clients went to another group's model.
 
 **Causes.** A composite group weighed signatures by balance alone. After a discard, the plan's weights still counted the lost signatures, as zeros.
 
@@ -9,4 +9,4 @@ The centroid's mass and noise still count the discarded updates.
 
 **Tests.** `TestOutlierDoesNotDisplaceCompositeCentroid`, `TestDiscardedSignaturesDoNotShrinkCentroid`.
 
-The script of N2.7 ends in its set-up, because it expects `acfl cluster status` to succeed while an epoch is stalled. A copy that waits for `/readyz` passes, as does its control.
+A tester's script ends in its set-up, because it expects `acfl cluster status` to succeed while an epoch is stalled. A copy that waits for `/readyz` passes, as does its control.

@@ -1,6 +1,6 @@
-# NaN local tensors were stored, and failed every later round (N5.4)
+# NaN local tensors were stored, and failed every later round
 
-**Found by** the independent tester `clients` (a model), with one divergence in a round that had resent the outbox.
+**Found by** an independent tester (a model), with one divergence in a round that had resent the outbox.
 
 **Cause.** Only the upload validated a training, and only its trainable tensors. Go and Java also accepted a diverged model in a round that skipped its upload.
 

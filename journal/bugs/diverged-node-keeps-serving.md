@@ -1,7 +1,7 @@
 # A node with entries that the cluster had lost kept serving
 
-Found by the independent tester `known` (a model). After an undetected rollback the former leader returned with applied index 523 against the
-cluster's 50. It stayed ready, served version 110 against 23, and counted toward the quorum (N1.7).
+Found by an independent tester (a model). After an undetected rollback the former leader returned with applied index 523 against the
+cluster's 50. It stayed ready, served version 110 against 23, and counted toward the quorum.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A diverged node does not stop after all its peers have moved
 
-**Found by** the independent tester `former` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A node was absent while [a rollback with a silent peer](diverged-node-keeps-serving.md) removed its last entries from the majority, and while `acfl member replace` moved both peers to new addresses with empty disks. After its return it was unready and answered a read with 503, but it did not stop within 30 s, and no node reported the conflict. That held for a paused and for a restarted node. Without the rollback, the node was ready at once.
 

@@ -1,6 +1,6 @@
 # An earlier unblock cleared a later block in a restored default task
 
-**Found by** the independent tester `operator` (a model). Release 0.3.0 does not have the bug.
+**Found by** an independent tester (a model). Release 0.3.0 does not have the bug.
 
 **Symptom.** A cluster with only named tasks had unblocked a client. Another cluster blocked it later, and its backup became the first one's default task. The client could upload.
 

@@ -1,6 +1,6 @@
 # The encoding of an unsupported key kept a removed key valid
 
-**Found by** the independent tester `http` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** If only a padded X25519 key, or a secp256k1 key with a short coordinate, remained in a file, the removed key stayed valid after SIGHUP, and the next start failed.
 

@@ -1,6 +1,6 @@
-# An error between seal and publication repeated forever (shared by N3.3 to N3.5)
+# An error between seal and publication repeated forever
 
-**Found by** the independent testers `learning`, `storage` and `epochs` (models).
+**Found by** independent testers (models).
 
 **How it showed.** One merge or one release with a non-finite result stalled its task for good. Neither a discard nor a restart helped.
 

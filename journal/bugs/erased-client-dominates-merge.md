@@ -1,6 +1,6 @@
 # An erased client that returned dominated a merged release
 
-**Found by** the developers (K19), and reproduced by the independent tester `known` (a model) with `k19_erased_client_dominates_release.py` (N4.9).
+**Found by** the developers (K19), and reproduced by an independent tester (a model) with `k19_erased_client_dominates_release.py`.
 
 A client uploaded, was erased, and sent the same delta to another group. After a merge of the two it had 80% of the release, because its slot and the erased one stayed apart.
 

@@ -1,6 +1,6 @@
 # An erased client's signature and losses remained
 
-Found by the independent testers `access` and `known` (models): N4.6 and K43.
+Found by independent testers (models): K43.
 
 - **How it showed.** After `acfl client erase`, a backup held the signature bit for bit: as the centroid of a pinned, private or released group, of a spare, or in a fold's checkpoint. The exact losses stayed in the group's statistics and history.
 - **Cause.** The erasure guessed from the aggregator's recent updates whether a centroid was one client's, and looked only at live groups.

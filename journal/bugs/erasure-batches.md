@@ -1,6 +1,6 @@
-# A batch of erasures starved uploads, followers and the task time (N3.7)
+# A batch of erasures starved uploads, followers and the task time
 
-**Found by** the independent testers `storage` and `history` (models).
+**Found by** independent testers (models).
 
 **Symptom.** During a batch, the cluster published 40 or more empty epochs a second. Large uploads failed, a follower could not rejoin, flush or back up, and the task time stopped.
 

@@ -1,6 +1,6 @@
 # An unrelated erasure destroyed the centroids in a checkpoint of 0.3.0
 
-**Found by** the independent testers `operator` and `http` (models). It was a regression of [two](erased-signature-remains.md) [fixes](legacy-signature-after-setting-change.md).
+**Found by** independent testers (models). It was a regression of [two](erased-signature-remains.md) [fixes](legacy-signature-after-setting-change.md).
 
 **Symptom.** After any erasure, the rollback of a merge of 0.3.0 gave communities of 20 clients the initial model.
 

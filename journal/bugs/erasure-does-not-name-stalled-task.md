@@ -1,6 +1,6 @@
-# An erasure's error did not name the stalled task (N6.5)
+# An erasure's error did not name the stalled task
 
-**Found by** the independent tester `deploy` (a model).
+**Found by** an independent tester (a model).
 
 **Cause.** The node names the task after 2 minutes, and the library gave up after 1.
 

@@ -1,6 +1,6 @@
 # An erasure moved a retained model to another community
 
-**Found by** the independent tester `checkpoints` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** After a merge on 0.3.0 and an unrelated erasure, the folded community's error rose from 0.07 to 1.07.
 

@@ -1,6 +1,6 @@
 # An unrelated erasure moved the coverage of a retained model
 
-**Found by** the independent tester `operator` (a model). It was a defect of [an earlier fix](erasure-destroys-legacy-centroids.md).
+**Found by** an independent tester (a model). It was a defect of [an earlier fix](erasure-destroys-legacy-centroids.md).
 
 **Symptom.** Release 0.3.0 had merged a large group into a small one, and that into a third. After the erasure of a client of a fourth group, the small community got the initial model (loss 0.005 to 0.895), and some clients of the large one got the small one's (mean loss 0.001 to 1.545).
 

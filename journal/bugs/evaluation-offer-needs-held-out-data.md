@@ -1,6 +1,6 @@
-# Devices without held-out data offered to evaluate (N2.3, the libraries' part)
+# Devices without held-out data offered to evaluate
 
-**Found by** the independent tester `outside` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** Every group stayed on the initial model, and waited for reports that no device could send.
 

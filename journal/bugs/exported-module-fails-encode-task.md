@@ -1,6 +1,6 @@
 # `encode_task` refused a module of `torch.export`
 
-**Found by** the independent tester `devices` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** `acfl.torch.encode_task(torch.export.export(...).module())` raised `NotImplementedError`.
 

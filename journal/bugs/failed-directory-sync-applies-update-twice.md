@@ -1,6 +1,6 @@
 # Go applied an update twice after a failed fsync of a directory
 
-**Found by** the independent tester `devices` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** `Upload` returned a plain error, the application called it again as documented, and the cluster applied two updates.
 

@@ -1,6 +1,6 @@
-# A failed restore of the default task left its blobs (K59, N6.5)
+# A failed restore of the default task left its blobs (K59)
 
-**Found by** the developers, and shown on processes by the independent tester `known` (a model).
+**Found by** the developers, and shown on processes by an independent tester (a model).
 
 **Symptom.** A truncated backup of 17.7 MB left 17.8 MB on each node.
 

@@ -1,6 +1,6 @@
-# A failed round changed Java's model and Python's local tensors (N5.1)
+# A failed round changed Java's model and Python's local tensors
 
-**Found by** the independent tester `clients` (a model) for PyTorch; these are the cases that [its fix](round-keeps-deployed-model.md) left.
+**Found by** an independent tester (a model) for PyTorch; these are the cases that [its fix](round-keeps-deployed-model.md) left.
 
 **Cause.** Java's round loads several models into the learner, and restored none. Python stored the local tensors before `load_model`, which can fail.
 

@@ -1,6 +1,6 @@
 # A failed write removed the reserve of a pending upload
 
-**Found by** the independent tester `files` (a model), as a regression.
+**Found by** an independent tester (a model), as a regression.
 
 **Symptom.** After a failed fsync of the directory, the disk filled. Go could not empty its outbox, and each check-in failed with `ENOSPC`. Java lost its reserve too.
 

@@ -1,6 +1,6 @@
 # `fine_tune` failed for a model with per-channel quantization observers
 
-**Found by** the independent tester `devices` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** `fine_tune` raised NumPy's broadcast `ValueError`, as in 0.3.0.
 

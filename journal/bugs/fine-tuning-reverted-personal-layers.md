@@ -1,6 +1,6 @@
 # `fine_tune` reverted a Flower client's personal layers
 
-**Found by** the independent tester `check-clients` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** With a head that is not among the arrays, the client's model had the loss 1.182, and `fine_tune` reported 0.715.
 

@@ -1,6 +1,6 @@
 # The first compressed reference of a large model exceeds nginx's timeout
 
-**Found by** the independent tester `closing` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** With 8,388,608 uniform parameters of float16 precision on a loaded machine, nginx logged 6 timeouts of healthy nodes, and the reply came after 45 s (2 of 2 runs).
 

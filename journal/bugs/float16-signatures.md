@@ -1,6 +1,6 @@
 # Signatures overflowed in float16
 
-**Found by** the independent tester `libraries` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A Flower client with a `GradScaler` computed a NaN signature, and stored it. `TorchLearner`'s signature was not finite for a large float16 batch.
 

@@ -1,6 +1,6 @@
-# Python's `f16` upload clipped a delta at 65,504 (N5.10)
+# Python's `f16` upload clipped a delta at 65,504
 
-**Found by** the independent tester `clients` (a model): the delta 320,000 was applied as 65,504.
+**Found by** an independent tester (a model): the delta 320,000 was applied as 65,504.
 
 **Cause.** The encoder clipped.
 

@@ -1,7 +1,7 @@
 # A partitioned leader's uncommitted entries blocked the election
 
-Found by the independent tester `known` (a model). Of five nodes one was down, and the leader lost its links to two. The last restarted and reached
-all three. The connected majority had no leader for 45 s (N3.8).
+Found by an independent tester (a model). Of five nodes one was down, and the leader lost its links to two. The last restarted and reached
+all three. The connected majority had no leader for 45 s.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Four rare Flower clients failed every round
 
-**Found by** the independent tester `check-clients` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 | Client | Cause | Fix |
 |---|---|---|

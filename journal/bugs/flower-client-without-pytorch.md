@@ -1,6 +1,6 @@
-# Flower clients without PyTorch, training data or an evaluation (N5.1, K22, K38, K55)
+# Flower clients without PyTorch, training data or an evaluation (K22, K38, K55)
 
-**Found by** the independent testers `clients` and `devices` (models), and the developers. The tests are in `test_flower_fallback_signatures.py`.
+**Found by** independent testers (models), and the developers. The tests are in `test_flower_fallback_signatures.py`.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A Flower `fit` could not read its optimizer's state
 
-**Found by** the independent tester `check-clients` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** A `fit` that returns the averaged weights of `ASGD` raised `KeyError` in every round.
 

@@ -1,6 +1,6 @@
 # The noise detection missed ten kinds of noise, and misjudged low-rank compression
 
-**Found by** the independent testers `check-second`, `clients` and `final` (models).
+**Found by** independent testers (models).
 
 **Symptom.** A noise-free gradient was sent for seeded or proportional noise, for noise before a sign, a clamp or a quantizer, and for all noise without `backward`.
 Low-rank compression with error feedback counted as noise from a device's second signature on, a regression against 0.3.0.

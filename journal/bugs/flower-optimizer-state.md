@@ -1,6 +1,6 @@
 # A Flower client's momentum included trainings that were not uploaded
 
-**Found by** the independent tester `libraries` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** Clients that keep one SGD optimizer across rounds stopped improving. With 10 clients of a next-word model, a rate of 0.1 and a momentum of 0.9,
 the served loss after 24 rounds was 1.71 to 1.75 in three runs, against 1.59 to 1.60 with a new state in each `fit`. With the fix it is 1.59 to 1.60.
@@ -18,5 +18,5 @@ schedulers and modules afterwards. Restoring the state only at the end would mis
 
 Revised for [optimizer state](flower-fit-reads-optimizer-state.md) and [`fine_tune`](fine-tuning-reverted-personal-layers.md).
 
-A wrapper optimizer that skips `Optimizer.__init__` failed every round, since it has no hooks for `state_dict` (the independent tester `check-second`, a model).
+A wrapper optimizer that skips `Optimizer.__init__` failed every round, since it has no hooks for `state_dict` (an independent tester, a model).
 The hook is now skipped for it (`test_optimizer_that_skips_its_base_constructor_does_not_fail_round`).

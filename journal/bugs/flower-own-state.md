@@ -1,6 +1,6 @@
 # Extra trainings advanced a Flower client's own state
 
-**Found by** the independent testers `libraries`, `clients` and `final` (models).
+**Found by** independent testers (models).
 
 **Symptom.** A round advanced hand-written momentum, a tensor learning rate, a wrapped or lazily created scheduler, a stateful `lr_lambda`, `get_extra_state` and a replaced submodule by several trainings.
 

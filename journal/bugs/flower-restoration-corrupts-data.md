@@ -1,6 +1,6 @@
 # Restoring a Flower client's attributes corrupted its data
 
-**Found by** the independent tester `libraries` (a model), as a regression that was never released.
+**Found by** an independent tester (a model), as a regression that was never released.
 
 **Symptom.** A client whose `fit` shuffles its examples had wrong labels for 692 of 900 after one round, and uploaded updates trained on them. Examples that `fit` took from a queue were lost.
 A restored counter made every round fail on an existing output directory. A `DataLoader` with spawned workers could not pickle `numpy.random.seed`.

@@ -1,6 +1,6 @@
-# The Flower signature bypassed a client's noise (N4.5)
+# The Flower signature bypassed a client's noise
 
-**Found by** the independent tester `devices` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A client whose `fit` clips its change and adds noise sent a noise-free gradient as its signature. Its one example was decoded from the check-in.
 
@@ -23,9 +23,9 @@ that is not weight decay or momentum is noise. Without PyTorch's `backward`, two
 
 The detection has since been replaced: see [compression](compression-counted-as-noise.md) and [minibatches](minibatches-counted-as-noise.md).
 
-The independent tester `check-second` (a model) showed that noise followed by sparsification or a sign is not detected either. That stays open, as in 0.3.0:
+An independent tester (a model) showed that noise followed by sparsification or a sign is not detected either. That stays open, as in 0.3.0:
 a sign cannot be told from stochastic rounding by this rule, and the wider rule misjudged honest clients.
 
-The independent tester `clients` (a model) added a clamp or ternary quantization after the noise, randomized response, and noise that is omitted for a zero delta. They stay open too, as expected failures.
+An independent tester (a model) added a clamp or ternary quantization after the noise, randomized response, and noise that is omitted for a zero delta. They stay open too, as expected failures.
 A failed attempt lowered the required fraction of random elements from a third to 5%. It detected the first three on 12, 5 and 9 of 12 devices, but misjudged stochastic rounding in each step on 10,
 and sign compression with error feedback on 9. A reliable fix needs the application to declare its noise.

@@ -1,6 +1,6 @@
-# Flower: weights trained during the signature, and two smaller faults (N5.8)
+# Flower: weights trained during the signature, and two smaller faults
 
-**Found by** the independent testers `outside` and `clients` (models).
+**Found by** independent testers (models).
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # An unrelated group's fold ended the successor's pin
 
-**Found by** the independent tester `models` (a model), with `fold_ends_pin.py retire`. The successor's clients got a bad substitute, and their error rose from 0.31 to 1.02 in 3 of 3 runs.
+**Found by** an independent tester (a model), with `fold_ends_pin.py retire`. The successor's clients got a bad substitute, and their error rose from 0.31 to 1.02 in 3 of 3 runs.
 
 **Cause.** It is a regression of the fix of [older substitutes after a fold](group-change-serves-older-substitute.md). A fold ended each pin that only the successor had, whichever model the folded group's clients had received.
 

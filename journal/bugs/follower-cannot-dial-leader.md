@@ -1,6 +1,6 @@
 # A follower that could not dial its leader stayed ready
 
-Found by the independent tester `record` (a model). With only the follower's connections to the leader cut, it passed `/readyz` for 45 s, and each
+Found by an independent tester (a model). With only the follower's connections to the leader cut, it passed `/readyz` for 45 s, and each
 request failed after 5 s.
 
 ## Cause

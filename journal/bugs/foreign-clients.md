@@ -1,6 +1,6 @@
 # Foreign clients degraded a model, and unchecked groups have no routing
 
-**Found by** the developers (K8, K27), and reproduced by the independent tester `known` (a model) with `k27_foreign_voters_replace_model.py`, with and without `--unchecked` (N2.10).
+**Found by** the developers (K8, K27), and reproduced by an independent tester (a model) with `k27_foreign_voters_replace_model.py`, with and without `--unchecked`.
 
 Seven devices of an unrelated language, too few for a group, reported in other hours than a community of 30. Its error rose from 0.06 to 0.3 or 0.5.
 Their updates had full weight, and their offers made the group checked by their own votes.
@@ -43,7 +43,7 @@ The last version gave an update a hundredth of its weight, and left it out of th
 - Its delta pointed along the centroid, and so back toward the initial model, by 4 times what chance explains.
 - The centroid was not noisy, merged or anchored, the task was not private, and most of the group's last 32 clients had not become unrelated within a day.
 
-The independent tester `learning` (a model) showed three regressions with `drift_freezes_model.py` and `compare_training.py`. The figures are the final German loss on real processes; the initial model has 4.6.
+An independent tester (a model) showed three regressions with `drift_freezes_model.py` and `compare_training.py`. The figures are the final German loss on real processes; the initial model has 4.6.
 
 | Case | With the cut | 0.3.0 | Undone | Test |
 |---|---|---|---|---|
@@ -57,7 +57,7 @@ The cut, the exclusion from the share of evaluators and the spread of the projec
 ## Routing in unchecked groups was undone
 
 At first an unrelated client of an unchecked group got a substitute or the initial model. That lowered the worst excess of nightly `languages` without reports from 1.33 to 0.11.
-The independent tester `check-learning` (a model) then showed a new bug with `label_skew_gets_initial_model.py`: with Dirichlet label skew, 4 to 6 of 60 honest devices kept the untrained model for good, at an accuracy of 0.03 to 0.26.
+An independent tester (a model) then showed a new bug with `label_skew_gets_initial_model.py`: with Dirichlet label skew, 4 to 6 of 60 honest devices kept the untrained model for good, at an accuracy of 0.03 to 0.26.
 
 | Rule | Worst excess, nightly `languages` | Devices of 60 on the untrained model; with a stronger skew |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Former disks made a healthy cluster set its ledgers aside
 
-**Found by** the independent tester `peers` (a model). A cluster had replaced all its disks. Images of the former ones, which had run as a cluster of their own, then started on other hosts. All three live nodes renamed their stores to `diverged` and exited, in 2 of 2 runs. 0.3.0 has no such check, and was unaffected.
+**Found by** an independent tester (a model). A cluster had replaced all its disks. Images of the former ones, which had run as a cluster of their own, then started on other hosts. All three live nodes renamed their stores to `diverged` and exited, in 2 of 2 runs. 0.3.0 has no such check, and was unaffected.
 
 **Cause.** [The check for diverged histories](diverged-node-keeps-serving.md) counted conflicts by node ID. It recorded them from any poll or message, although only a member's process is confirmed at its registered address.
 
@@ -12,4 +12,4 @@
 
 **Tests.** Both cases of `TestConflictsOfFormerDisksStopNoMember` failed before. The tester's script leaves the live cluster ready in both its variants and its control.
 
-**Regression of the fix.** The independent tester `former` (a model) showed that a diverged follower whose peers had both been wiped stayed `serving`: it had a reachable leader, so it never polled. An uncounted conflict now starts a round of polls. The test asserts that round, and in the tester's script the node stops within 1.5 s.
+**Regression of the fix.** An independent tester (a model) showed that a diverged follower whose peers had both been wiped stayed `serving`: it had a reachable leader, so it never polled. An uncounted conflict now starts a round of polls. The test asserts that round, and in the tester's script the node stops within 1.5 s.

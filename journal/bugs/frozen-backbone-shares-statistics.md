@@ -1,6 +1,6 @@
 # A frozen backbone's running statistics became trainable
 
-**Found by** the independent tester `devices` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** On a new task from `acfl.torch.encode_task`, a Java learner that exports only its weights failed every round with "start tensor backbone.1.running_mean is missing".
 

@@ -1,6 +1,6 @@
 # A frozen backbone in evaluation mode is trained with batch statistics
 
-**Found by** the independent tester `files` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A device without data has loss 1.055 instead of at most 0.007, as in 0.3.0.
 

@@ -1,6 +1,6 @@
-# A full body budget completed no upload (N3.2)
+# A full body budget completed no upload
 
-**Found by** the independent tester `access` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** Of 1,000 phones that uploaded 1.4 MB at 64 KiB/s, none finished in 120 s. A busy task also evicted every upload of a quiet one.
 

@@ -1,6 +1,6 @@
-# A gateway's problem document dropped or kept the wrong update (N5.9)
+# A gateway's problem document dropped or kept the wrong update
 
-**Found by** the independent tester `clients` (a model). A gateway's 401 or 429 with a `code` of its own dropped the update, and Python resent one after a 413 without a code.
+**Found by** an independent tester (a model). A gateway's 401 or 429 with a `code` of its own dropped the update, and Python resent one after a 413 without a code.
 
 **Cause.** Each library had its own test of whether a node had sent a reply, and took an unknown code for a final refusal.
 

@@ -1,6 +1,6 @@
 # A Go client dropped another one's pending upload (partly open)
 
-**Found by** the independent tester `outbox` (a model). It is a regression of the rollback of a failed save.
+**Found by** an independent tester (a model). It is a regression of the rollback of a failed save.
 
 **Symptom.** One `Client`'s save and rollback failed on a full disk. A second one of that store repeated the update offline, and got `ErrUploadPending`. The first one's next call emptied the outbox.
 

@@ -1,6 +1,6 @@
 # Go returned `ErrUploadPending` for an update that was not durable
 
-**Found by** the independent tester `files` (a model), as a regression of [an earlier fix](failed-directory-sync-applies-update-twice.md).
+**Found by** an independent tester (a model), as a regression of [an earlier fix](failed-directory-sync-applies-update-twice.md).
 
 **Symptom.** An offline device got `ErrUploadPending`, `Resume` found an empty outbox, and the update was lost. The triggers were `EMFILE`, or a failed fsync of the directory and then a power failure.
 

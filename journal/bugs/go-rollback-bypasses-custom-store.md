@@ -1,6 +1,6 @@
 # Go's rollback bypassed the methods of a custom Store
 
-**Found by** the independent tester `rollback` (a model), as a regression of [the rollback by a rename](go-rollback-needs-fsync.md).
+**Found by** an independent tester (a model), as a regression of [the rollback by a rename](go-rollback-needs-fsync.md).
 
 **Symptom.** A `Store` embedded `FileStore` and overrode `SaveState` and `LoadState`. After a failed save, a store with a mirror or another path applied the update twice. A store that encodes its state got a plain file renamed over it, and every later call failed. If its error did not wrap `ErrNotDurable` and the rename failed, the same `Client` sent the unsaved update.
 

@@ -1,6 +1,6 @@
 # A Go round shared a task refresh that preceded it
 
-**Found by** the independent tester `last` (a model), as a regression that was never released.
+**Found by** an independent tester (a model), as a regression that was never released.
 
 **Symptom.** A round that started after `acfl settings set` had returned failed on the old `client_config`, if another round's earlier download was in progress.
 

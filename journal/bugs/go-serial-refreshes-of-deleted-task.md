@@ -1,6 +1,6 @@
 # Failing Go rounds of a deleted task downloaded it one after another
 
-**Found by** the independent tester `last` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** 100 rounds whose trainer failed sent 100 serial requests, and the last returned its error after 12 s at a latency of 100 ms.
 

@@ -1,6 +1,6 @@
-# Go's in-place training overwrote the model to deploy (N5.3)
+# Go's in-place training overwrote the model to deploy
 
-**Found by** the independent tester `clients` (a model). After the steps of docs/go-client.md, `assignment.Parameters` held the trained weights.
+**Found by** an independent tester (a model). After the steps of docs/go-client.md, `assignment.Parameters` held the trained weights.
 
 **Cause.** Without a training URL, `TrainingParameters` was the same map.
 

@@ -1,6 +1,6 @@
 # Go applied an update twice if two tasks shared a FileStore
 
-**Found by** the independent tester `devices` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** An application lost a receipt. A process of another task ran a round with the same file, and the first process then resent its update. The cluster applied that body as sequences 1 and 2.
 

@@ -1,6 +1,6 @@
 # Go sent an unsaved update after a rename that failed but took effect
 
-**Found by** the independent tester `store` (a model), as a regression of [the rollback by a rename](go-rollback-bypasses-custom-store.md). It made the state file's rename take effect and return `EIO`, as POSIX permits. The update and its repetition were both applied in 10 of 10 runs.
+**Found by** an independent tester (a model), as a regression of [the rollback by a rename](go-rollback-bypasses-custom-store.md). It made the state file's rename take effect and return `EIO`, as POSIX permits. The update and its repetition were both applied in 10 of 10 runs.
 
 **Cause.** Every error without `ErrNotDurable` counted as proof that the file was unchanged.
 

@@ -1,10 +1,10 @@
 # A client that changed its group got an older version of its substitute (partly open)
 
-**Found by** the independent tester `last` (a model), as a lead: in 2 of 12 runs of `sparse_history.py 905 45`, a retired group's clients got version 44 of their substitute after version 51.
+**Found by** an independent tester (a model), as a lead: in 2 of 12 runs of `sparse_history.py 905 45`, a retired group's clients got version 44 of their substitute after version 51.
 
 **Cause.** A [pin](bad-substitutes.md) belongs to a group, and applies to its new clients too. 0.3.0 has no pins.
 
-**Which promise.** `Acfl-Version` never falls, so D18 holds, whose limit names routing. The brief (B14) forbids any older model, and the check `reads` one that clients have not reported as better.
+**Which promise.** `Acfl-Version` never falls, so the documented promise holds, whose limit names routing. P3 forbids any older model, and the check `reads` one that clients have not reported as better.
 
 | Case | Status |
 |---|---|

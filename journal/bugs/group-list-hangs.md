@@ -1,6 +1,6 @@
-# Listing thousands of groups hung (N3.12)
+# Listing thousands of groups hung
 
-**Found by** the independent tester `learning` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** With 4,096 groups `GET /v1/groups` gave no reply in 60 s, and each abandoned request kept about 300 MB.
 

@@ -1,6 +1,6 @@
 # A group's losses included the untrained model
 
-**Found by** the developers (K29), and reproduced by the independent tester `known` (a model) with `k29_group_losses_include_untrained_model.py` (N6.4).
+**Found by** the developers (K29), and reproduced by an independent tester (a model) with `k29_group_losses_include_untrained_model.py`.
 
 After 12 daily rounds of 30 devices, `worse_than_local_share` was 0.54 although nobody was worse off. The means remembered a mass of 100, which so small a group had not reached, and first updates had 9 times the weight of later ones.
 

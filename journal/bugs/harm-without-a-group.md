@@ -1,6 +1,6 @@
 # Harm to a community that has no group yet (partly open)
 
-**Found by** the developers (K10, K26). The independent tester `known` (a model) reproduced the second with `k26_release_harms_minority.py` (N2.15).
+**Found by** the developers (K10, K26). An independent tester (a model) reproduced the second with `k26_release_harms_minority.py`.
 
 ## Worse than the initial model, despite reports (K10)
 

@@ -1,6 +1,6 @@
 # Ten of 1,000 random histories harmed an honest group
 
-Found by the engine's own property test: N7.1 and K18.
+Found by the engine's own property test: K18.
 
 | Seeds | Cause | Fix |
 |---|---|---|

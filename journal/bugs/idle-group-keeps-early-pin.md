@@ -1,6 +1,6 @@
 # An idle group kept a hardly trained substitute
 
-**Found by** the independent tester `learning` (a model), with `idle_group_keeps_early_pin.py` on 3 nodes. It was a regression of the [idle group's pin](bad-substitutes.md).
+**Found by** an independent tester (a model), with `idle_group_keeps_early_pin.py` on 3 nodes. It was a regression of the [idle group's pin](bad-substitutes.md).
 Three devices reported early, and their group then only checked in. Its error stayed at 0.65 instead of 0.30 until it was folded after 7 days, and for all 24 days if an operator had pinned the group.
 
 **Cause.** A pin with support became outdated only after 3 days of updates, which an idle group never reaches.

@@ -1,6 +1,6 @@
 # An idle group kept its lost sums of squares while a voter was down
 
-**Found by** the independent tester `discard` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** The group's next update stalled the task until another discard.
 

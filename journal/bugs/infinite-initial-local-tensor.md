@@ -1,6 +1,6 @@
 # A local tensor that starts at infinity failed every round
 
-**Found by** the independent tester `check-clients` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** A quantization observer's `min_val` and `max_val` in `local_tensors` raised `training diverged`.
 

@@ -1,6 +1,6 @@
 # A small task without reports hardly learned from new data
 
-**Found by** the developer `learning` (a model), while testing a stronger [pull against overfitting](unchecked-overfitting.md). It is a regression of that fix.
+**Found by** a developer (a model), while testing a stronger [pull against overfitting](unchecked-overfitting.md). It is a regression of that fix.
 
 20 devices trained a logistic regression on 10 new examples in each round. The error rate after 40 rounds, on real processes with two seeds:
 

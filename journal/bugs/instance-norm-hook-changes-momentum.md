@@ -1,6 +1,6 @@
 # An InstanceNorm's hook counted evaluation calls and caused recompilations
 
-**Found by** the independent tester `connectors` (a model), as a regression that was never released.
+**Found by** an independent tester (a model), as a regression that was never released.
 
 **Symptom.** A loss with a pass in evaluation mode gave a running mean of 1.488 instead of 2.249. With `fullgraph=True`, three batches of two calls exceeded the recompile limit.
 

@@ -1,6 +1,6 @@
 # An intact first WAL was reported as a bad checksum
 
-**Found by** the independent tester `check-membership` (a model), in the unreleased fix of [the bad checksum](bad-checksum-at-end-of-log.md).
+**Found by** an independent tester (a model), in the unreleased fix of [the bad checksum](bad-checksum-at-end-of-log.md).
 
 **Symptom.** After `acfl init`, two of three nodes did not serve until the third had started: each took its intact log for damaged.
 

@@ -1,6 +1,6 @@
 # An interrupted `acfl member remove` could not be completed
 
-**Found by** the independent tester `operator` (a model). Release 0.3.0 has the bug too.
+**Found by** an independent tester (a model). Release 0.3.0 has the bug too.
 
 **Symptom.** After Ctrl-C or a crash that followed the commit, the repeated command failed with `node 4 is not a member`. The inventory kept the node, so `acfl cluster status` failed permanently.
 

@@ -1,6 +1,6 @@
 # The isolation of trainings broke shared references
 
-**Found by** the independent tester `clients` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** With a warm-up scheduler around another one, the learning rate never decayed. A scheduler that references a lock raised `TypeError`. A Lookahead wrapper that shares Adam's `state` raised `KeyError`.
 

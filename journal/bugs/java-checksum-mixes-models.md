@@ -1,6 +1,6 @@
 # A checksum selected the wrong frozen tensors after a failed Java round
 
-**Found by** the independent tester `last` (a model), as a regression that was never released.
+**Found by** an independent tester (a model), as a regression that was never released.
 
 **Symptom.** After a task's replacement, a learner that normalizes what it loads had the old parameters with the new frozen tensors after two failed rounds.
 If both tasks had equal trainable parameters, as new adapters do, a failure loaded the old frozen tensors over a deployed new model.

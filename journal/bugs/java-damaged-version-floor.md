@@ -1,6 +1,6 @@
-# Java reset a damaged version floor (N5.10)
+# Java reset a damaged version floor
 
-**Found by** the independent tester `devices` (a model). After a flipped bit in `version.acfl`, a replayed reply gave the device an older model.
+**Found by** an independent tester (a model). After a flipped bit in `version.acfl`, a replayed reply gave the device an older model.
 
 **Cause.** The file was read as a cache.
 

@@ -1,6 +1,6 @@
 # A Java application never recovered from a replaced task
 
-**Found by** the independent tester `devices` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A task was deleted, and created under the same name with a larger model. The updated application threw `IllegalArgumentException` in every round, across restarts.
 

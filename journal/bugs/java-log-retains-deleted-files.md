@@ -1,6 +1,6 @@
 # The Java client retained mappings of deleted files
 
-**Found by** the independent tester `connectors` (a model), as a regression that was never released.
+**Found by** an independent tester (a model), as a regression that was never released.
 
 **Symptom.** 50 MB stayed mapped after five state directories were deleted.
 

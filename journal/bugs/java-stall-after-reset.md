@@ -1,6 +1,6 @@
 # A Java upload that stalled after a reset failed over late
 
-**Found by** the independent tester `libraries` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** After a reset, a stalled upload of 732 KB moved on after 105 s instead of 45 s.
 

@@ -1,6 +1,6 @@
 # A failed Java round mixes models after a switch between tasks
 
-**Found by** the independent tester `connectors` (a model), as a regression that was never released.
+**Found by** an independent tester (a model), as a regression that was never released.
 
 **Symptom.** One learner serves two tasks, and the application switches back by loading maps that it kept. A failed round then restores the other task's frozen tensors.
 

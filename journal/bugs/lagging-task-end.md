@@ -1,6 +1,6 @@
-# A lagging node decided the end of a task from its own state (N1.15)
+# A lagging node decided the end of a task from its own state
 
-**Found by** the independent testers `clients`, `history` and `known` (models). The second half was a documented limit (K59).
+**Found by** independent testers (models). The second half was a documented limit (K59).
 
 **Symptom.** After `ended=false`, a resumed node gave valid uploads the final `task_ended`. After `task end`, it accepted them.
 

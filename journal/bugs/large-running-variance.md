@@ -1,6 +1,6 @@
 # A large running variance failed every round
 
-**Found by** the independent tester `check-clients` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** BatchNorm on inputs with a deviation above 1e6, or above 256 in float16, raised `training diverged`, also with the statistics in `local_tensors`.
 

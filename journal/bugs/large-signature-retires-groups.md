@@ -1,6 +1,6 @@
 # One large signature retired every other group
 
-Found by the independent tester `access` (a model): N2.1. After one update with its signature times 65,536, its group won every client, and the reviewer retired the others.
+Found by an independent tester (a model). After one update with its signature times 65,536, its group won every client, and the reviewer retired the others.
 
 **Cause.** `estimateCentroid` started from the plain mean, and its three passes had not converged when it took the noise. The ranking subtracts that noise from the distance.
 

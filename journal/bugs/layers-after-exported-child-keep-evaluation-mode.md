@@ -1,6 +1,6 @@
 # `encode_task` leaves the layers after an exported child in evaluation mode
 
-**Found by** the independent tester `files` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A later adapter is stored merged, and the statistics of a later BatchNorm are not averaged, as in 0.3.0.
 

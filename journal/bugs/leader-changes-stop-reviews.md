@@ -1,6 +1,6 @@
 # Frequent leader changes stop the reviewer
 
-**Found by** the independent tester `tester-operator` (a model), as a lead.
+**Found by** an independent tester (a model), as a lead.
 
 **Symptom.** While the leader changed every 5 s, no initial seed was retired, and runs ended with 77 to 96 groups for 4 communities. The retirements followed 25 s after the last change.
 

@@ -1,6 +1,6 @@
 # A follower that was cut from the leader kept every payload
 
-**Found by** the independent tester `record` (a model).
+**Found by** an independent tester (a model).
 
 **How it showed.** 30 s after 1,500 updates were published, that follower still held all 301 MB of them.
 

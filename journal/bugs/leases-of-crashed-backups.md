@@ -1,6 +1,6 @@
 # The leases of two crashed backups refuse a new backup for a minute (open)
 
-**Found by** the independent tester `history` (a model), from the code.
+**Found by** an independent tester (a model), from the code.
 
 **Symptom.** After a node crashes during two backups of a task, the other nodes refuse that task's backups with 503 for up to 60 s. It was reproduced on simulated blob stores only.
 

@@ -1,6 +1,6 @@
 # One client supplies 78% of the release of a buffer of 0.3.0
 
-**Found by** the independent tester `models` (a model), with `upgrade_exceeds_share.py --upgrade`. The control gives 41%. It is no regression.
+**Found by** an independent tester (a model), with `upgrade_exceeds_share.py --upgrade`. The control gives 41%. It is no regression.
 
 **Cause.** Such a buffer has no [sketches](parallel-deltas-dominate-release.md), so `ZeroSketches` stores each slot's parallel norm as its estimate. That overstates the clients with orthogonal deltas, which then hide a dominant one.
 

@@ -1,6 +1,6 @@
 # A coverage of 0.3.0 kept an erased signature
 
-**Found by** the independent tester `checkpoints` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** Later backups held the signature of an erased client that had released alone on 0.3.0.
 

@@ -1,6 +1,6 @@
 # A spare of 0.3.0 keeps an erased signature
 
-**Found by** the independent tester `last` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A client uploads three times on 0.3.0. After the upgrade, a restore and the client's erasure, a backup has a spare's centroid with a cosine of 0.97 to 0.99 to its signature (5 of 6 runs), for 1 to 3 days of task time.
 With a paused reviewer it needs no restore, and live groups keep such a centroid too. After the reviewer resumed, one stayed in a fold's checkpoint for all 3 days of the run.

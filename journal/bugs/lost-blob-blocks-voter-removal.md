@@ -1,6 +1,6 @@
 # A lost blob blocked the removal of a dead voter
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** `acfl member remove` timed out after the discard.
 

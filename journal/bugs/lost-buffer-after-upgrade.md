@@ -1,6 +1,6 @@
 # The first discard after an upgrade left a lost buffer
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A second epoch stalled, and its discard dropped the group's next updates.
 

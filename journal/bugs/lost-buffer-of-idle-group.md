@@ -1,6 +1,6 @@
 # An idle group's lost buffer could not be discarded
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** The discard was rejected, and every backup failed.
 

@@ -1,6 +1,6 @@
 # A lost centroid that only a checkpoint held failed every backup
 
-**Found by** the independent tester `discard` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** Backups timed out, and a discard was rejected.
 

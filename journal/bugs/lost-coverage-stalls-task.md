@@ -1,6 +1,6 @@
 # A lost coverage stalled its task
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** No node decoded the catalog, so no discard could be published.
 

@@ -1,6 +1,6 @@
 # Go restarted healthy uploads on a slow link
 
-**Found by** the independent tester `devices` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** At 16 KiB/s with a 32 KiB queue and three endpoints, 15 uploads were restarted while six devices completed 18 rounds. No round failed.
 

@@ -1,6 +1,6 @@
 # Lost row energies stalled a private task
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** No epoch with an update of the group could be planned.
 

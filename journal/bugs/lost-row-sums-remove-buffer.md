@@ -1,6 +1,6 @@
 # Lost row sums removed an intact buffer
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** After the loss of only the vector `squares`, a discard removed the intact sum of the deltas.
 

@@ -1,6 +1,6 @@
 # After the loss of its row sums, a buffer's release can nearly vanish
 
-**Found by** the independent tester `final` (a model), on three nodes, from [the same effect in a migration](migrated-buffer-amplifies-rows.md).
+**Found by** an independent tester (a model), on three nodes, from [the same effect in a migration](migrated-buffer-amplifies-rows.md).
 
 **Symptom.** Every copy of a buffer's row sums was lost and discarded. With ordinary deltas, 10 of 21 groups released at most half of the control's step, and the worst 3%. The next release does not make up for it. 0.3.0 rejects that discard, and stays stalled.
 

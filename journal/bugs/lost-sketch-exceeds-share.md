@@ -1,6 +1,6 @@
 # After an erasure or a restore, one client supplies 80% of a release
 
-**Found by** the independent tester `learning` (a model), with `lost_sketch_exceeds_share.py --erase` or `--restore` on 3 nodes. The control gives 40%. It was no worse than before the [sketches](parallel-deltas-dominate-release.md).
+**Found by** an independent tester (a model), with `lost_sketch_exceeds_share.py --erase` or `--restore` on 3 nodes. The control gives 40%. It was no worse than before the [sketches](parallel-deltas-dominate-release.md).
 
 **Cause.** A contributor's erasure removes the sketches of all clients, and a backup omits them. That buffer was never sketched again, so its release had only the earlier conditions.
 

@@ -1,6 +1,6 @@
 # Lost sums for each client removed an intact buffer
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** After the loss of `slots`, `parallel` or `sketches`, a discard removed the buffered updates.
 

@@ -1,6 +1,6 @@
 # A lost velocity kept a private window unreleased
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** The alarm stayed, and the discard was rejected.
 

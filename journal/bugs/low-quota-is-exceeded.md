@@ -1,6 +1,6 @@
-# Concurrent senders got three times a low update quota (N6.5)
+# Concurrent senders got three times a low update quota
 
-**Found by** the independent tester `operator` (a model).
+**Found by** an independent tester (a model).
 
 **Cause.** The bucket's level was capped at three bursts, so most uploads that were admitted during one commit were never charged.
 
@@ -8,7 +8,7 @@
 updates of that time may have been accepted under another quota.
 
 **Failed attempt.** Comparing the quota's value missed one that was lifted and set again within 10 s, and that node then refused uploads for minutes
-(the independent tester `check-edge`, a model). The version of the settings is compared instead (`TestUpdatesWithoutQuotaAreNoDebt`).
+(an independent tester, a model). The version of the settings is compared instead (`TestUpdatesWithoutQuotaAreNoDebt`).
 
 **Cost.** Concurrent uploads can still exceed the burst once; the task then refuses until the quota has paid for them.
 

@@ -1,6 +1,6 @@
 # The margin check did not name the slow node
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** With 667 uploads a second and 100 ms added to each fsync of one follower, 20 of 22 calls of `acfl cluster status` failed. The error named only the healthy ingress.
 

@@ -1,6 +1,6 @@
 # Marked buffers slowed every epoch while a voter was down
 
-**Found by** the independent tester `discard` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** With 40 marked buffers and a round trip of 60 ms, an upload and a flush took 4 to 12 s instead of 0.6 s.
 

@@ -1,6 +1,6 @@
 # A marked group with a due release delays every epoch (open)
 
-**Found by** the independent tester `marks` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A group's working model is lost, and a discard runs while a voter is down. If the group's release is due, each epoch takes 13.3 s instead of under 0.1 s while that voter is down.
 

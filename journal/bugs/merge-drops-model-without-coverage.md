@@ -1,6 +1,6 @@
 # A merge drops the model of a group whose clients a spare wins (open)
 
-**Found by** the developer `merge` (a model), while repeating [another bug of merges](merge-uncovers-successor.md).
+**Found by** a developer (a model), while repeating [another bug of merges](merge-uncovers-successor.md).
 
 **Symptom.** On one node, after 12 rounds of two communities with 12 and 20 reporting clients, an operator merged the second group into the first.
 In 5 of 66 tasks the merged clients' loss rose at once from under 0.01 to the initial model's 0.895.

@@ -1,6 +1,6 @@
 # A merge moves the successor's clients off their pinned substitute (open)
 
-**Found by** the independent tester `models` (a model), beside [the end of a pin at a fold](fold-ends-pin-of-successor.md). The error rose from 0.30 to 1.05.
+**Found by** an independent tester (a model), beside [the end of a pin at a fold](fold-ends-pin-of-successor.md). The error rose from 0.30 to 1.05.
 
 **Symptom.** A paused dialect has pinned a good version of its language's model, whose latest release is bad. An operator merges an unrelated group into the dialect's.
 On 3 nodes the dialect's error rose from 0.19 to 4.08, and stayed at 0.19 without the merge (one run each).

@@ -1,6 +1,6 @@
 # A merge gave a group's clients an older model of that group
 
-**Found by** the independent tester `learning` (a model), with `merge_serves_pinned_model_to_its_source.py`. 0.3.0 does not have it.
+**Found by** an independent tester (a model), with `merge_serves_pinned_model_to_its_source.py`. 0.3.0 does not have it.
 
 An idle group pinned an early model of another, which the operator then merged into it. The error of the merged clients rose from 0.05 to between 0.55 and 0.80 for a round.
 

@@ -1,6 +1,6 @@
 # After a merge, the successor's clients get the initial model (open)
 
-**Found by** the independent tester `operator` (a model), with one `acfl group merge` of 20 clients into a distant, pinned group of 12.
+**Found by** an independent tester (a model), with one `acfl group merge` of 20 clients into a distant, pinned group of 12.
 
 **Symptom.** From the first release after the merge, the successor's clients got the initial model (loss 0.98), although the group's model had 0.09 for them. That lasted to the end of the run: 19 of 24 rounds.
 
@@ -21,7 +21,7 @@ Only an operator's merge makes a group composite, so the reviewer's folds and sp
 | Merge of 20, no loss reports (the mixed model) | 0.72 | 0.72 |
 | Merge of 60 | 0.98 | 0.98 |
 
-**Why it is undone.** The argument above holds only if both communities' losses have the same curvature. The independent tester `coverage` (a model) merged 30 clients into 12 in a regression whose communities hardly share features.
+**Why it is undone.** The argument above holds only if both communities' losses have the same curvature. An independent tester (a model) merged 30 clients into 12 in a regression whose communities hardly share features.
 The 12 were served 5.6 to 10 times the initial model's loss in 9 of 9 runs, against the initial model before. That is worse than the old bug. `release approve` also bypassed the fix.
 
 **Never fixed.** A merged majority of about 70% or more passes every trial, so the served model becomes that majority's, and the successor's former model is stored only in the merge's checkpoint.

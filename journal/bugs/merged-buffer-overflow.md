@@ -1,6 +1,6 @@
 # A merge of two valid buffers gave NaN
 
-**Found by** the independent tester `learning` (a model), with `merge_overflow_stalls_epoch.py` (N3.4).
+**Found by** an independent tester (a model), with `merge_overflow_stalls_epoch.py`.
 
 **Symptom.** Every attempt of the epoch failed with `parallel: vector has a non-finite value`, also after a restart.
 

@@ -1,6 +1,6 @@
-# A layer that merges in `eval()` ruined the served model (N5.6)
+# A layer that merges in `eval()` ruined the served model
 
-**Found by** the independent tester `devices` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** With a LoRA layer that adds its adapter to the frozen weight in `eval()`, the served loss rose from 2.34 to above 8.
 

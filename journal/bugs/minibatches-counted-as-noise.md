@@ -1,6 +1,6 @@
 # Random minibatches counted as noise
 
-**Found by** the independent tester `check-clients` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** Without PyTorch, about 40 of 90 noise-free Flower devices got a signature of another kind and scale. Three dialects ended in 5 to 8 groups.
 

@@ -1,6 +1,6 @@
 # The probe of a `train` override took several copies of the model
 
-**Found by** the independent tester `devices` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** A round with a frozen backbone of 256 MiB had a peak RSS of 1,878 MiB, against 894 MiB in 0.3.0.
 

@@ -1,6 +1,6 @@
 # The snapshot of a module failed every round
 
-**Found by** the independent tester `clients` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** A Flower client failed if an attribute was a dynamically quantized, frozen TorchScript or meta module, or had an expanded buffer.
 
@@ -12,5 +12,5 @@
 
 **Test.** `test_module_that_cannot_be_restored_does_not_fail_round`.
 
-**Open.** The independent tester `final` (a model) showed that the snapshot no longer covers `get_extra_state`, or a submodule that `fit` replaces. 0.3.0 restored neither.
+**Open.** An independent tester (a model) showed that the snapshot no longer covers `get_extra_state`, or a submodule that `fit` replaces. 0.3.0 restored neither.
 Expected failure: `test_round_leaves_module_state_of_one_fit`.

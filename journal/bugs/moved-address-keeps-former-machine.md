@@ -1,6 +1,6 @@
 # A former machine keeps its access after its address has moved (open)
 
-**Found by** the independent tester `former` (a model), on three processes with TLS and a proxy in place of DNS.
+**Found by** an independent tester (a model), on three processes with TLS and a proxy in place of DNS.
 
 **Symptom.** The registered address of node 3 moved to a replacement with another certificate, while the former machine kept running. That machine then got a renewed certificate, and its outbound connections were reset.
 Its peers accepted the new connections in 2 of 2 runs, although the address presented another certificate. The replacement stayed `recovering` until the former machine stopped. The benchmark's checks passed in every run.

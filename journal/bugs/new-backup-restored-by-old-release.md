@@ -1,6 +1,6 @@
 # Release 0.3.0 restored a new backup, and the next upgrade diverged
 
-**Found by** the independent tester `operator` (a model), in the unreleased fix of blocked-upload-applied-later.md.
+**Found by** an independent tester (a model), in the unreleased fix of blocked-upload-applied-later.md.
 
 **Symptom.** 0.3.0 restored a backup in which a client had been unblocked. During the next rolling upgrade the old nodes accepted that client's upload and the new ones fenced it, so a receipt was lost.
 

@@ -1,6 +1,6 @@
 # A new leader resets the step timeout
 
-**Found by** the independent tester `history` (a model), as a lead.
+**Found by** an independent tester (a model), as a lead.
 
 **Symptom.** After their leader restarted, three CPU-saturated nodes took 33 s for an epoch, and refused all uploads with "publication is stalled".
 That occurred in 1 of 3 runs on a loaded host, and in neither of 2 controls. No update was lost.

@@ -1,6 +1,6 @@
-# The supplied nginx stored a body under another task's ETag (N1.2, the proxy's part)
+# The supplied nginx stored a body under another task's ETag
 
-**Found by** the independent tester `deploy` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** After a partition had healed, every new device still got a deleted task's reference from the cache.
 

@@ -1,6 +1,6 @@
-# nginx's cache status revealed another client's group (N4.7)
+# nginx's cache status revealed another client's group
 
-**Found by** the independent tester `deploy` (a model).
+**Found by** an independent tester (a model).
 
 **Cause.** The supplied file sent `X-Cache-Status`. In a private task a hit tells a client which group's model another has just downloaded.
 

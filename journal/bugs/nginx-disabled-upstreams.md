@@ -1,6 +1,6 @@
-# The supplied nginx disabled every node (N4.2)
+# The supplied nginx disabled every node
 
-**Found by** the independent tester `deploy` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** Three anonymous requests with a long path, or the documented rolling restart, gave every client a 502 for 8 to 11 s.
 

@@ -1,6 +1,6 @@
 # Behind nginx, a paused node stalled rounds for a minute
 
-**Found by** the independent tester `devices` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** With one of three nodes paused, 12 and 18 of 40 rounds took 56 to 61 s. With direct endpoints, all took at most 2 s.
 

@@ -1,6 +1,6 @@
 # A node with only outdated addresses did not rejoin with TLS
 
-**Found by** the independent tester `transport` (a model). It was a regression of [the refusal of unconfirmed control connections](undialable-peer-counts-node-as-reachable.md).
+**Found by** an independent tester (a model). It was a regression of [the refusal of unconfirmed control connections](undialable-peer-counts-node-as-reachable.md).
 
 **Symptom.** After all other members had changed their addresses, a node restarted on an earlier disk image, or on an empty disk with its former `peer.members`. It stayed unavailable.
 

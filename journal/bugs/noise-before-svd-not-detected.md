@@ -1,6 +1,6 @@
 # Noise before an SVD with error feedback was not detected
 
-**Found by** the independent tester `connectors` (a model), as a regression that was never released.
+**Found by** an independent tester (a model), as a regression that was never released.
 
 **Symptom.** A Flower client that clips, adds Gaussian noise and compresses to rank 1 sent its noiseless signature in 48 of 60 rounds.
 

@@ -1,7 +1,7 @@
 # An image from before the cluster grew led a second cluster
 
-Found by the independent tester `storage` (a model). Node 1 started on an image from when it was the only member, elected itself beside the real
-leader, and acknowledged an update that the cluster never had (N1.5).
+Found by an independent tester (a model). Node 1 started on an image from when it was the only member, elected itself beside the real
+leader, and acknowledged an update that the cluster never had.
 
 ## Cause
 

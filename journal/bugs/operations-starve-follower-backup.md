@@ -1,6 +1,6 @@
 # A stream of operations starved a follower's backup
 
-**Found by** the independent tester `history` (a model), from the code.
+**Found by** an independent tester (a model), from the code.
 
 **Symptom.** In a simulated cluster with a link delay of 10 ms and an operation every 13 ms, a follower's backup did not finish in 19 s.
 On real processes over loopback, 1 to 16 loops of operations did not show it: each backup took under 0.2 s.

@@ -1,6 +1,6 @@
 # The first update after an outage retired every other group
 
-Found by the independent testers `learning` and `operator` (models): N2.2. It showed after a week without traffic, and when an ended task resumed.
+Found by independent testers (models). It showed after a week without traffic, and when an ended task resumed.
 
 **Cause.** The outage was the largest group's longest gap, which only that group's next update recorded.
 

@@ -1,6 +1,6 @@
 # Go and Java could not empty their outbox on a full disk
 
-**Found by** the independent tester `check-clients` (a model), after [Python's fix](python-state-file-errors.md).
+**Found by** an independent tester (a model), after [Python's fix](python-state-file-errors.md).
 
 **Symptom.** On a disk with no free block an acknowledged update stayed in the outbox, and with it the space that would have ended the condition. Nothing was lost or repeated.
 

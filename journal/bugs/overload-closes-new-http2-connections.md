@@ -1,6 +1,6 @@
 # A CPU-saturated node closed valid clients' new HTTP/2 connections
 
-**Found by** the independent tester `history` (a model), in the fix of [the unread replies of net/http](unread-replies-of-http-library.md).
+**Found by** an independent tester (a model), in the fix of [the unread replies of net/http](unread-replies-of-http-library.md).
 
 **Symptom.** With `GOMAXPROCS=1` and 2,500 rounds a second, 2 to 4% of the requests on new HTTP/2 connections ended in EOF or a reset.
 

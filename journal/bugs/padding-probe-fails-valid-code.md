@@ -1,6 +1,6 @@
 # The detection of padding failed valid PyTorch code
 
-**Found by** the independent tester `devices` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** With padding, a loss function with `batch.pop("labels")` raised `KeyError`, and a tied `Embedding(max_norm=...)` failed the backward pass.
 

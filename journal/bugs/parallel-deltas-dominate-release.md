@@ -12,7 +12,7 @@ The earlier conditions still apply.
 **Cost.** Up to 64 KB for each buffer, also in the disk reserve, and one hash for each value of a delta: 2 ms for 1.4M values. An epoch skips both if its release is within the limit even in the worst case, as in a busy group.
 
 A sketch describes one client's updates, so a backup omits it and an erasure removes it: `TestBackupOmitsSketchesOfBufferedUpdates`, `TestErasureRemovesTheSketchOfABufferedUpdate`.
-The independent tester `learning` (a model) noted that a retirement passed sketches on without their clients, out of an erasure's reach. It now zeroes them; deleting them disabled the successor's own, as the independent tester `final` (a model) showed (`TestRetirementPassesNoSketchToTheSuccessor`).
+An independent tester (a model) noted that a retirement passed sketches on without their clients, out of an erasure's reach. It now zeroes them; deleting them disabled the successor's own, as an independent tester (a model) showed (`TestRetirementPassesNoSketchToTheSuccessor`).
 
 **Rejected.** Taking one client as parallel and the others as orthogonal needs no sketch. But 5 clients with 3 orthogonal deltas each would never release, since further updates raise that bound.
 

@@ -1,6 +1,6 @@
 # A partial reserve file filled a device's disk
 
-**Found by** the independent tester `devices` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** With 100 KiB free, a Python upload failed, and so did every later check-in. 0.3.0 completed each round.
 

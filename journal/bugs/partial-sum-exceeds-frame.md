@@ -1,6 +1,6 @@
-# A partial sum exceeded the frame limit (N3.5)
+# A partial sum exceeded the frame limit
 
-**Found by** the independent testers `storage` and `learning` (models).
+**Found by** independent testers (models).
 
 **How it showed.** With 8,388,608 parameters and `min_release_clients = 32`, 16 uploads stalled the task for good.
 

@@ -1,6 +1,6 @@
 # A fold during a pause replaced a trained model with the initial one
 
-**Found by** the independent tester `learning` (a model), with `reversed_merge_loses_trained_model.py`. 0.3.0 has it too.
+**Found by** an independent tester (a model), with `reversed_merge_loses_trained_model.py`. 0.3.0 has it too.
 
 In a task from `--from` without reports, a dialect's new devices trained a second group. Releases were paused, and its former devices migrated.
 The reviewer folded the trained group into the inherited one, and the error rose from 0.04 to 1.0 until the end of the run: in 10 of 10 runs, and 5 of 10 on 0.3.0.

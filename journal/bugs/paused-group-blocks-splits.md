@@ -1,6 +1,6 @@
 # A paused group without clients blocked its neighbor's splits
 
-Found by the independent tester `learning` (a model): N2.17.
+Found by an independent tester (a model).
 
 - **How it showed.** A dialect got no group in 10 days (error 0.68), until the neighbor's releases were resumed.
 - **Cause.** Each review proposed the paused group's retirement, and so skipped the successor. The engine then dropped the intent.

@@ -1,6 +1,6 @@
-# A healthy odd cluster stored payloads without a margin (N1.13, N7.3)
+# A healthy odd cluster stored payloads without a margin
 
-**Found by** a fault schedule (seed 353, K13), and shown on processes by the independent tester `known` (a model).
+**Found by** a fault schedule (seed 353, K13), and shown on processes by an independent tester (a model).
 
 **Symptom.** On three nodes, one lost disk and one flipped bit lost an acknowledged update, and publication stalled. The ledger and the blobs survived the same faults.
 
@@ -9,7 +9,7 @@
 **Fix.** With an odd number, one more healthy voter gets a fragment in the same flush. The upload does not wait for it, so one slow node delays nothing.
 The fault injector again damages the next disk without waiting for two publications. With ledger-damage-found-late.md and open-repeats-failed-flush.md, 40 schedules of rollbacks, bit flips, wipes and replacements on three nodes pass.
 
-**Second symptom.** The third copy was best effort, and nothing repaired it. The independent tester `check-storage` (a model) paused a follower for 1.5 s, after which 36 of 64 payloads had two copies;
+**Second symptom.** The third copy was best effort, and nothing repaired it. An independent tester (a model) paused a follower for 1.5 s, after which 36 of 64 payloads had two copies;
 with 64 concurrent uploads and no fault, 2 had. A lost disk and a flipped bit then stalled the epoch, although `acfl cluster status` had succeeded.
 The sender drops a queued fragment once the upload is durable, and does not ask a node that it takes for slow.
 
@@ -17,7 +17,7 @@ The sender drops a queued fragment once the upload is durable, and does not ask 
 `acfl cluster status` waits for the fragments that a reachable voter has yet to receive. On processes, with a follower paused during 64 uploads, then a lost disk and a flipped bit:
 before, the follower lacked 64 payloads and none was applied; now it lacks none and all are applied.
 
-**Third symptom.** The record was only in memory, so a restart of the ingress ended the repair. The independent tester `repair` (a model) showed this on processes: 80 of 80 payloads kept two copies.
+**Third symptom.** The record was only in memory, so a restart of the ingress ended the repair. An independent tester (a model) showed this on processes: 80 of 80 payloads kept two copies.
 
 **Third fix.** After a start, a node lists its own unpublished updates in the ledger, fetches each voter's fragments of them, and so rebuilds the record. On 3 and on 5 processes, none of the 80 payloads then lacks its margin.
 The local segment files would not do as the list: an ingress need not hold a fragment, and a restart recovers the records of published payloads too.

@@ -1,6 +1,6 @@
 # SIGTERM during a slow start left the HTTP port open
 
-**Found by** the independent tester `consensus` (a model). It was a regression of [the port's deadline](port-waits-for-start.md).
+**Found by** an independent tester (a model). It was a regression of [the port's deadline](port-waits-for-start.md).
 
 **Symptom.** With syncs of 2.5 s, the port replied with 503 until the exit, 40 to 48 s after SIGTERM.
 

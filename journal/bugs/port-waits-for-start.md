@@ -1,6 +1,6 @@
 # A very slow disk kept the HTTP port closed for over 20 s
 
-**Found by** the independent tester `closing` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** With one task and syncs of 1.5 s, the port opened after 21 to 28 s.
 

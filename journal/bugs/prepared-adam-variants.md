@@ -1,6 +1,6 @@
-# `prepare_optimizer` broke less common uses of Adam (N5.7)
+# `prepare_optimizer` broke less common uses of Adam
 
-**Found by** the independent testers `clients` and `outside` (models).
+**Found by** independent testers (models).
 
 | Use | Symptom | Cause | Fix |
 |---|---|---|---|

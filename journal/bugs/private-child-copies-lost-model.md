@@ -1,6 +1,6 @@
 # A private group copied a marked parent's lost model without the mark
 
-**Found by** the independent tester `marks` (a model), in 3 of 3 runs.
+**Found by** an independent tester (a model), in 3 of 3 runs.
 
 **Symptom.** A parent's served model is lost, a discard runs while a voter is down, and a window closes. After the voter returns, the child's window stays unreleased,
 so no later window ends. Epochs take 13 s and backups fail until a second discard.

@@ -1,6 +1,6 @@
 # A discard in a private task deleted the models that it had replaced
 
-**Found by** the independent tester `vectors` (a model). It was a regression of [the discard of any vector](discard-replaces-any-lost-vector.md).
+**Found by** an independent tester (a model). It was a regression of [the discard of any vector](discard-replaces-any-lost-vector.md).
 
 **Symptom.** A private group lost the sum of a window and its working or served model. Without the working model, the discard published a record with an empty digest,
 and each owner panicked at the window's release, after every restart and after a restore. Without the served model, the owner panicked in the encoder.

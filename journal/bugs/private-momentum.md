@@ -1,6 +1,6 @@
 # The momentum damaged private models
 
-**Found by** the independent testers `operator` and `known` (models), with `ended_private_task_degrades_model.py` and `k30_private_model_oscillates.py` (N2.6).
+**Found by** independent testers (models), with `ended_private_task_degrades_model.py` and `k30_private_model_oscillates.py`.
 
 **Symptoms.** An ended task's loss rose from 0.04 to 0.9 or more, and its checkpoints were evicted. With every update one window late, the error rose from 0.28 to 0.85.
 

@@ -1,6 +1,6 @@
-# A private restore dropped acknowledged updates (N1.10)
+# A private restore dropped acknowledged updates
 
-**Found by** the developers (K3), and shown on processes by the independent tester `known` (a model).
+**Found by** the developers (K3), and shown on processes by an independent tester (a model).
 
 **Symptom.** Of 40 updates that were acknowledged before a backup, 0 were in the restored task's model three windows later. The status counted them as applied.
 
@@ -23,5 +23,5 @@ An upgraded node refuses a private task's backup until the ledger has format 4. 
 It has 0.92 times the precision that the budget allows; with the planted bugs 4.77 (ordinary noise at a restore) and 1.17 (a new key for each restore).
 
 The audit `faults` and `TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores` asserted the loss, and now assert the release.
-The independent tester `check-storage` (a model) found that the latter had lost its limits on the other indexes, and that no test saw a closed window or a merge without the noise of their backups.
+An independent tester (a model) found that the latter had lost its limits on the other indexes, and that no test saw a closed window or a merge without the noise of their backups.
 The limits are back, on the velocity, which no backoff scales. `TestBackupOfClosedWindowAddsNoise` and `TestMergeKeepsBackupsOfBothGroups` fail with those two planted bugs.

@@ -1,6 +1,6 @@
-# A restore revived a private task's expired tickets (N4.10)
+# A restore revived a private task's expired tickets
 
-**Found by** the independent tester `access` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A ticket of window 1 got 410 in window 6. After a restore it got a receipt in window 7, and used up its client's window.
 

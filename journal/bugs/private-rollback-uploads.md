@@ -1,6 +1,6 @@
-# Uploads during a private rollback got receipts and no weight (N1.9)
+# Uploads during a private rollback got receipts and no weight
 
-**Found by** the independent tester `history` (a model), with its checker.
+**Found by** an independent tester (a model), with its checker.
 
 **Symptom.** An upload between the seal and the publication of a rollback's epoch was accepted into the next epoch, added exactly 0, and used up its client's window.
 

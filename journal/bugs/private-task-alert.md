@@ -1,6 +1,6 @@
 # A healthy private task fired an alert
 
-**Found by** the independent tester `operator` (a model). `AcflGroupNotLearning` fired for a private group with over 100 updates in its window.
+**Found by** an independent tester (a model). `AcflGroupNotLearning` fired for a private group with over 100 updates in its window.
 
 **Cause.** The rule expects a release every 30 minutes, and a private task releases once in a window.
 

@@ -1,6 +1,6 @@
-# The end of a private window could stall its task (N3.9, N3.12)
+# The end of a private window could stall its task
 
-**Found by** the independent testers `access` and `epochs` (models).
+**Found by** independent testers (models).
 
 **Symptom.** With 96 groups of 2.5 million parameters and a window of 10 s, publication stalled after about 52 s. A private task without disk space for a release stalled at the end of the next window, and so kept wiped nodes from voting.
 

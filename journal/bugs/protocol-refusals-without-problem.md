@@ -1,6 +1,6 @@
 # Refusals of net/http had no problem document
 
-**Found by** a review of the docs against the promises A02 and A12 (by a model).
+**Found by** a review of the docs against the promises (by a model).
 
 **Symptom.** A malformed request, an unknown `Expect`, oversized headers, `CONNECT`, plain text on the TLS port and an absent dashboard file got plain text or no body.
 With a large request body, a TCP reset destroyed most of these replies.
@@ -12,7 +12,7 @@ With a large request body, a TCP reset destroyed most of these replies.
 **Rejected.** New codes for 417, 431, 501 and 505: clients of 0.3.0 drop their update on an unknown 4xx code. So a timeout within a header line
 is `body_timeout`, and the others are `forbidden`. 416 stays plain text, as the OpenAPI file has always said.
 
-**Regressions of the first version**, found by the independent tester `http` (a model), and fixed. A malformed header got `invalid_request`, so a proxy that sent `Host` twice made clients drop their updates.
+**Regressions of the first version**, found by an independent tester (a model), and fixed. A malformed header got `invalid_request`, so a proxy that sent `Host` twice made clients drop their updates.
 A connection also read further input after its header timeout, which delayed SIGTERM by 20 s.
 
 **Cost.** These refusals' statuses 400, 417, 431, 501 and 505 became 403, and `OPTIONS *` gets 404.

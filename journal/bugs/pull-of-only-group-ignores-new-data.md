@@ -1,6 +1,6 @@
 # The pull of a task's only group ignores new data (open)
 
-**Found by** the independent tester `models` (a model), with `pull_matrix.py new 1 200`. The error rate was 0.30, against 0.22 in local training and 0.10 with loss reports. It is no regression.
+**Found by** an independent tester (a model), with `pull_matrix.py new 1 200`. The error rate was 0.30, against 0.22 in local training and 0.10 with loss reports. It is no regression.
 
 **Cause.** `advancePrior` pulls a task's only group toward the initial model by the variance of one release's targets. Unlike the [other pull](initial-pull-stops-learning-from-new-data.md), it does so even if that noise averages out over the rounds.
 

@@ -1,6 +1,6 @@
 # Python could not connect over a link with a long round trip
 
-**Found by** the independent tester `devices` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** With a round trip of 3.2 s, every TLS handshake timed out, although `request_timeout` is 15 s. Go and Java completed the round.
 

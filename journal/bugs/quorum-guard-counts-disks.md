@@ -1,7 +1,7 @@
 # The guard of `member remove` counted addresses
 
-Found by the independent testers `storage` and `operator` (models). `member remove` right after `member replace` was accepted while the replacement
-was empty. The remaining voters were the leader and a lost disk, so the quorum was gone permanently (N1.3). A full disk passed the guard too.
+Found by independent testers (models). `member remove` right after `member replace` was accepted while the replacement
+was empty. The remaining voters were the leader and a lost disk, so the quorum was gone permanently. A full disk passed the guard too.
 
 ## Cause
 

@@ -1,6 +1,6 @@
-# A download that was cut after its last byte repeated a 416 (N5.9)
+# A download that was cut after its last byte repeated a 416
 
-**Found by** the independent tester `clients` (a model), behind a proxy that sends chunked replies.
+**Found by** an independent tester (a model), behind a proxy that sends chunked replies.
 
 **Cause.** Python and Go cleared the range only after a 2xx reply. Java avoided the case by never resuming a chunked reply.
 

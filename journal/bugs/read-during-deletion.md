@@ -1,6 +1,6 @@
 # A read that overlapped a task's deletion saw an empty store
 
-**Found by** the independent tester `tester-history` (a model), in a recorded history of 12 nodes.
+**Found by** an independent tester (a model), in a recorded history of 12 nodes.
 
 **Symptom.** A check-in got a ticket with `Acfl-Last-Sequence: 0`, and an event list was empty, in about one of four deletions under load.
 

@@ -1,6 +1,6 @@
 # A read error counted as a loss
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** The only node with a marked buffer returned without free file descriptors. The next epoch removed the intact buffer.
 
@@ -10,4 +10,4 @@
 
 **Tests.** `TestLossIsNotConfirmedAfterReadError` in the packages `blob` and `payload`.
 
-**Cost.** A permanent read error delays a discard until the operator deletes the unreadable file. The independent tester `final` (a model) showed that stopping the node instead can cost the quorum, and that the deletion works.
+**Cost.** A permanent read error delays a discard until the operator deletes the unreadable file. An independent tester (a model) showed that stopping the node instead can cost the quorum, and that the deletion works.

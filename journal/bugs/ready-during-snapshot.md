@@ -1,7 +1,6 @@
 # A voter that awaited a snapshot reported ready
 
-Found by the independent tester `storage` (a model). During a transfer of about 9 s the node passed `/readyz`, and each request failed after 5 s
-(N3.11).
+Found by an independent tester (a model). During a transfer of about 9 s the node passed `/readyz`, and each request failed after 5 s.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # TorchLearner gave a zero signature under a reentrant checkpoint
 
-**Found by** the independent tester `devices` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** With an adapter inside `checkpoint(block, x)`, the signature was 0. Two communities with opposite labels shared a group, and accuracy was 0.50. A trainable layer before the checkpoint gave a `RuntimeError` instead.
 

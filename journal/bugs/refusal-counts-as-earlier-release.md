@@ -1,6 +1,6 @@
 # Any refusal of the release probe counted as an earlier release
 
-**Found by** the independent tester `history` (a model). It was a regression from 0.3.0.
+**Found by** an independent tester (a model). It was a regression from 0.3.0.
 
 **Symptom.** One voter's disk was full while node 4 was added. Node 4 then answered a task's creation and a restore with a final 409,
 "nodes [1] run an earlier release", although all nodes ran one binary.

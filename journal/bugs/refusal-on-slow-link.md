@@ -1,6 +1,6 @@
 # An early refusal was lost on a slow link
 
-**Found by** the independent tester `access` (a model). A client that reads only after it has written sent 1.4 MB
+**Found by** an independent tester (a model). A client that reads only after it has written sent 1.4 MB
 at 32 KiB/s with an invalid token, and got a broken pipe in place of the 401.
 
 **Cause.** The node discarded a refused body under one deadline of `transfer_timeout`, whatever its size.

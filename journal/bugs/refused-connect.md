@@ -1,6 +1,6 @@
 # Python and Java retried a proxy's 407 to CONNECT until the timeout
 
-**Found by** the independent tester `libraries` (a model).
+**Found by** an independent tester (a model).
 
 **Cause.** httpx and `HttpURLConnection` report that reply as a network failure, with its status only in the message.
 

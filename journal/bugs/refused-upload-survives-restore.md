@@ -1,6 +1,6 @@
 # A refused upload was applied in the restored task
 
-**Found by** the independent tester `history` (a model). A follower was paused with uploads in progress, while the operator backed up their task, deleted it and restored it. 9 to 20 of 192 uploads got `unavailable`, although the restored task held them. 0.3.0 does the same.
+**Found by** an independent tester (a model). A follower was paused with uploads in progress, while the operator backed up their task, deleted it and restored it. 9 to 20 of 192 uploads got `unavailable`, although the restored task held them. 0.3.0 does the same.
 
 **Cause.** `Node.serveRequest` replaced every error of a deleted task by a refusal, also one whose outcome was unknown.
 

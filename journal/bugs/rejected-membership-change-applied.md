@@ -1,6 +1,6 @@
 # A rejected membership change took effect
 
-Found by the independent tester `record` (a model). `member replace` got 409 while a voter's disk was stalled, and the address changed once that voter
+Found by an independent tester (a model). `member replace` got 409 while a voter's disk was stalled, and the address changed once that voter
 returned. The same tester showed a removal that committed although a voter had crashed during its preparation, which [the guard's second
 check](quorum-guard-counts-disks.md) prevents.
 

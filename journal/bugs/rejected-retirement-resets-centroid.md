@@ -1,6 +1,6 @@
 # A rejected retirement reset a lost centroid
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** The operation failed, but the centroid had changed.
 

@@ -1,7 +1,7 @@
 # Nodes that rejoined during a restore voted without its blobs
 
-Found by the independent tester `storage` (a model). During one slow restore, four of five disks were replaced, two at a time. The restore returned
-200, and every read failed with `blob not found` (N1.12).
+Found by an independent tester (a model). During one slow restore, four of five disks were replaced, two at a time. The restore returned
+200, and every read failed with `blob not found`.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A repeated discard reported its count again
 
-**Found by** the independent tester `recovery` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A discard that was repeated after timeouts gave up to 6 events of one version. Their sum was 545 for 359 discarded updates.
 

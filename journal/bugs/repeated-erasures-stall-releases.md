@@ -1,6 +1,6 @@
 # Repeated erasures stalled a group's releases
 
-**Found by** the independent tester `models` (a model). With an erasure in every eighth round, `erasures_stall_release.py 5 8 48` had no release in 200 rounds, instead of 116. In `erasures_delay_release.py 8 3 5` one took 25 rounds instead of 1.
+**Found by** an independent tester (a model). With an erasure in every eighth round, `erasures_stall_release.py 5 8 48` had no release in 200 rounds, instead of 116. In `erasures_delay_release.py 8 3 5` one took 25 rounds instead of 1.
 
 **Cause.** It is a regression of the [bound after a loss of the sketches](lost-sketch-exceeds-share.md). Each loss counted a client's deltas before and after it as parallel, so after several every client seemed dominant.
 

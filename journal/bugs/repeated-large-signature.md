@@ -1,6 +1,6 @@
 # One device that repeated a large signature displaced its group
 
-Found by the independent tester `tester-learning` (a model).
+Found by an independent tester (a model).
 
 - **How it showed.** 120 updates of one device, with its signature times 65,536, retired the group of 12 devices. Their error rose from 0.10 to 1.33.
 - **Cause.** A seed's radius, against which an outlier's weight falls, was the median over updates.

@@ -1,6 +1,6 @@
-# A replacement node had other authentication rules (N4.4)
+# A replacement node had other authentication rules
 
-**Found by** the independent tester `deploy` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** After the documented replacement, the new node refused valid tokens with a final 401, and accepted tokens without `aud` and `iss`.
 
@@ -8,7 +8,7 @@
 
 **Fix.** `init node` copies the claims from another node's file if one is still in the directory. A node with a new disk votes, and so serves, only once
 a voter reports the same audience, issuers, client keys and operator tokens; its alarm names each difference. Until then it answers a token that it
-cannot verify with 503; the independent tester `check-edge` (a model) showed that this must include an operator's. The keys are compared too, since an outdated operator directory would bring back revoked ones.
+cannot verify with 503; an independent tester (a model) showed that this must include an operator's. The keys are compared too, since an outdated operator directory would bring back revoked ones.
 
 **Rejected.** Comparing at every start would stop a rolling change of the settings.
 

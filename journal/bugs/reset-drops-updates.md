@@ -1,6 +1,6 @@
 # A reset dropped updates without an event
 
-**Found by** the independent tester `known` (a model), with `k49_reset_drops_updates_without_event.py` (N1.14).
+**Found by** an independent tester (a model), with `k49_reset_drops_updates_without_event.py`.
 
 Ten honest updates shared a release with 12 negated ones. The trial found the candidate diverged, and its reset removed all 22 from every model that a client can get. Only `reset_count` changed.
 

@@ -1,6 +1,6 @@
 # After all nodes restart, a recent model URL gets 404 (H2, open)
 
-**Found by** the independent tester `history` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** 9 downloads got 404 within the URL's two further versions, each within 3 s of a power loss of all nodes. No other fault caused one in 53,452 downloads. The client has to check in again.
 

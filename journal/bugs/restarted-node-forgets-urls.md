@@ -1,6 +1,6 @@
-# A restarted node forgot recent model URLs (N5.2)
+# A restarted node forgot recent model URLs
 
-**Found by** the independent tester `history` (a model), in 7 of 12 records of its checker.
+**Found by** an independent tester (a model), in 7 of 12 records of its checker.
 
 **Symptom.** A resumed download got 404 from a restarted node within the URL's two further versions.
 

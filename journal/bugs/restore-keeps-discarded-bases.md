@@ -1,6 +1,6 @@
 # Updates from models that a restore discarded had full weight
 
-**Found by** the independent testers `record` and `procedures` (models).
+**Found by** independent testers (models).
 
 **Symptom.** After a restore under the same name, late updates that were trained from models after the backup damaged the restored model.
 
@@ -10,7 +10,7 @@
 A private task refuses it with `ticket_expired`. The range is the task's and not a group's, since it also covers the groups that were created after the backup.
 
 **Second symptom.** The rule went by the version of the check-in, so it also discounted an update whose group had not changed since the backup.
-The independent tester `check-storage` (a model) showed that on processes.
+An independent tester (a model) showed that on processes.
 
 **Second fix.** A ticket also holds the number of versions for which its model has not changed. If a restore discarded the version of the check-in,
 the ingress records the model's first version as the base. The ticket's mass cannot identify a model: a substitute's is always 0.

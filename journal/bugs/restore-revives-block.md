@@ -1,6 +1,6 @@
 # A restore revives a block that was lifted (partly fixed)
 
-**Found by** the independent tester `tester-history` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A client was blocked, a task was backed up, and the client was unblocked. After a restore in the same cluster, it got `client_blocked` in that task until a second unblock.
 
@@ -15,7 +15,7 @@ Always preferring the default task's flag was rejected, because it would also cl
 
 **Tests.** `TestRestoreKeepsUnblockThatFollowedBackup`, `TestRestoreOrdersBlockAndUnblockOfTwoClustersByTime`.
 
-**Second symptom.** The independent tester `recovery` (a model) showed that a restore still revived the block in a cluster without a default task that was upgraded from 0.3.0, although the block, the backup and the unblock all follow the upgrade.
+**Second symptom.** An independent tester (a model) showed that a restore still revived the block in a cluster without a default task that was upgraded from 0.3.0, although the block, the backup and the unblock all follow the upgrade.
 The default ledger publishes no catalog there, so it stayed below format 4 until a task was added, and recorded no time for the unblock.
 
 **Second fix.** Once any task has format 4, a block or an unblock in a ledger without a task carries its time. Such a command has format 4, and raises that ledger's format.

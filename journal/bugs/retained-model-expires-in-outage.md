@@ -1,6 +1,6 @@
 # A retained model expires during an outage or a pause (open)
 
-**Found by** the independent tester `operator` (a model), as a lead from a random history. The developers reproduced it on 3 nodes.
+**Found by** an independent tester (a model), as a lead from a random history. The developers reproduced it on 3 nodes.
 
 **Symptom.** An operator merged a community of 12 into an unrelated one, and ended the task for 20 days. The community then got the initial model: its error rose from 0.18 to 1.07,
 and took 5 rounds to fall below the 0.30 of local-only training. With paused releases it rose even without an outage, and stayed there. After an outage of one hour it did not change.

@@ -1,6 +1,6 @@
 # A retirement damaged the successor's model
 
-Found by the independent testers `learning` and `epochs` (models): N2.4. The successor's error rose from 0.06 to 1.16 with honest clients and to 197 after a faulty group, and its next deltas were amplified 25 times.
+Found by independent testers (models). The successor's error rose from 0.06 to 1.16 with honest clients and to 197 after a faulty group, and its next deltas were amplified 25 times.
 
 **Cause.** The candidates were mixed by support at any distance, and the folded buffer's `MaxNorm` was not weighted.
 

@@ -1,6 +1,6 @@
-# Revocation failed open (N4.3)
+# Revocation failed open
 
-**Found by** the independent testers `deploy` and `operator` (models).
+**Found by** independent testers (models).
 
 **Symptom.** Removing the only client key revoked nothing, and the node then could not restart. One invalid key file kept a removed admin token valid.
 

@@ -1,6 +1,6 @@
 # An emptied key file or a deleted token file prevented the next start
 
-**Found by** the independent tester `operator` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** Both revocations took effect at SIGHUP, as documented, but each node then exited with status 1 at its next start.
 `AcflReloadFailed` also claimed that the node had kept its previous credentials.

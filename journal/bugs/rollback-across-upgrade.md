@@ -1,6 +1,6 @@
 # A rollback after the upgrade duplicated a group
 
-Found by the independent tester `check-learning` (a model). It was a regression of [the rollback by lineage](rollback-guesses-lineage.md).
+Found by an independent tester (a model). It was a regression of [the rollback by lineage](rollback-guesses-lineage.md).
 
 - **How it showed.** Release 0.3.0 merged two groups and split them again. After the upgrade, a rollback of that merge left 3 groups for 2 communities.
 - **Cause.** The lineage was a new field of the seed, which 0.3.0 had not written. A node of 0.3.0 also dropped it during a rolling upgrade.

@@ -1,6 +1,6 @@
 # A rollback cleared the mark of a group with a lost checkpoint
 
-**Found by** the independent tester `vectors` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A discard marked a group with a lost checkpoint while a voter was down. After a rollback to a later checkpoint,
 backups still failed once the voter had returned, and the removal of the dead voter timed out.

@@ -1,6 +1,6 @@
 # A rollback hides a retained model from the clients of a third group
 
-**Found by** the independent tester `fixes` (a model), as a lead. The developer `undo` (a model) reproduced it in the engine.
+**Found by** an independent tester (a model), as a lead. A developer (a model) reproduced it in the engine.
 
 **Symptom.** A dialect is merged into its language and split off again. Its new group still trails the retained model when an operator merges a distant group into it, so the dialect returns to the language's group, and keeps its retained model.
 After another merge and its rollback, it gets the language's model. On real nodes the error rose from 0.06 to 0.61 twice, and in the engine it rises to 1.40.

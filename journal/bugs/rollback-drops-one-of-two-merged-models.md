@@ -1,6 +1,6 @@
 # A rollback restores only one of two merged groups that one split separated (open)
 
-**Found by** the independent tester `consensus` (a model), once, in a history.
+**Found by** an independent tester (a model), once, in a history.
 
 **Symptom.** Groups 36 and 40 were merged into 38. A split created group 43 "for the former clients of group 40". A rollback of 38 gave 43 the model of 36, and that of 40 did not return.
 

@@ -1,6 +1,6 @@
 # A rollback dropped the retained models of other merges
 
-Found by the independent tester `procedures` (a model).
+Found by an independent tester (a model).
 
 - **How it showed.** After two merges into one group, the rollback of the second also took the first merged community's model away from it.
 - **Cause.** `rollback.resetModel` restarted all of the group's vectors and its check.

@@ -1,6 +1,6 @@
 # A rollback changed unrelated groups
 
-Found by the independent testers `learning`, `operator`, `deploy` and `history` (models): N2.5.
+Found by independent testers (models).
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # The rollback of a merge left the merged locale with the successor
 
-**Found by** the independent tester `devices` (a model), with `rollback_keeps_merged_locale.py`.
+**Found by** an independent tester (a model), with `rollback_keeps_merged_locale.py`.
 
 - **Symptom.** After the rollback, new Welsh devices without data got the English model, with an error of 1.40 against 0.05, until about 24 Welsh clients had uploaded again.
 - **Cause.** A merge adds the locale counts. Its checkpoint had none, since their masks refer to clients, so a rollback could not separate them.

@@ -1,6 +1,6 @@
 # A rollback does not restore a third group's boundary
 
-**Found by** the independent tester `fixes` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A dialect has a boundary against its language. An operator merges the language into a distant group, and rolls that back. Clients near the boundary then change their group:
 with three seeds on real nodes, the dialect kept 19 of 21, 20 of 20 and 17 of 21 such clients. A merge in the other direction changed none.

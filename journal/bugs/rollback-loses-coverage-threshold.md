@@ -1,6 +1,6 @@
 # A rollback loses the threshold of a coverage
 
-**Found by** the independent tester `checkpoints` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** A covered minority gets the initial model until the next loss reports.
 

@@ -1,6 +1,6 @@
 # A rollback served a community another community's model
 
-**Found by** the independent tester `operator` (a model). Release 0.3.0 has it too.
+**Found by** an independent tester (a model). Release 0.3.0 has it too.
 
 **Symptom.** The child of a split served its parent's model, which did not cover the child's clients. After a rollback to that model they got it: their error rose from 0.1 to 1.4.
 

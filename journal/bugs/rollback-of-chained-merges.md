@@ -1,6 +1,6 @@
 # The rollback of a chained merge left a community a worse model
 
-**Found by** an independent tester (a model), as a lead. The developer `models` (a model) reproduced it in two forms.
+**Found by** an independent tester (a model), as a lead. A developer (a model) reproduced it in two forms.
 
 ## The retained model stayed in the wrong group
 

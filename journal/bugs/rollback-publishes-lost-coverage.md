@@ -1,6 +1,6 @@
 # A rollback published a lost coverage
 
-**Found by** the independent tester `checkpoints` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** Check-ins got 503 until a discard.
 

@@ -1,6 +1,6 @@
 # A rollback did not undo a merge that shared its epoch with an approval
 
-**Found by** the independent tester `history` (a model), first in a checked history and then with `rollback_skips_merge_before_approval.py`. Release 0.3.0 has the bug too.
+**Found by** an independent tester (a model), first in a checked history and then with `rollback_skips_merge_before_approval.py`. Release 0.3.0 has the bug too.
 
 **Symptom.** After a merge and an approval of its successor in epoch V, a rollback to V-1 returned 200 and restored no group.
 

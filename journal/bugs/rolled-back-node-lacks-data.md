@@ -1,6 +1,6 @@
 # A node on an older image passed as healthy without its data
 
-**Found by** the independent tester `tester-history` (a model). It is the rollback half of K13, and for blobs a new case.
+**Found by** an independent tester (a model). It is the rollback half of K13, and for blobs a new case.
 
 **Symptom.** Node 2 started on an older image that no peer contradicted, and `acfl cluster status` succeeded. Node 1 then lost its disk within 2 s,
 and with it 10 acknowledged updates, or a published model.

@@ -1,6 +1,6 @@
 # A rolling upgrade from 0.3.0 stopped publication
 
-**Found by** the independent tester `tester-operator` (a model), before the release.
+**Found by** an independent tester (a model), before the release.
 
 **Symptom.** Once most voters were upgraded, no epoch was published, and after 30 s every node refused uploads. No receipt was lost.
 
@@ -25,13 +25,13 @@ With a full disk, or unable to dial, it took no leadership, and the upgraded maj
 
 Each attempt let an upgraded majority publish although nodes of 0.3.0 still ran. Independent testers (models) broke each.
 
-| Attempt | Failure | Tester |
-|---|---|---|
-| 30 offers to the last node | Two impaired nodes stalled as before | `check-second` |
-| 180 offers to several | Nodes with slow disks accepted each offer and returned the leadership, and the count began again | `operator` |
-| 15 s or 90 s without a publication | With an `epoch_interval` of 2 minutes, healthy nodes were stopped in 5 of 9 runs | `final` |
-| The same plus the interval | A flush waited for the interval. Nodes that published every 50 s caused refused uploads for ever | `closing`, `final` |
-| The same from a sealed epoch | An outage of 17 s stopped the healthy last node. An operation started no timeout, and each task waited for its own | `gate` |
+| Attempt | Failure |
+|---|---|
+| 30 offers to the last node | Two impaired nodes stalled as before |
+| 180 offers to several | Nodes with slow disks accepted each offer and returned the leadership, and the count began again |
+| 15 s or 90 s without a publication | With an `epoch_interval` of 2 minutes, healthy nodes were stopped in 5 of 9 runs |
+| The same plus the interval | A flush waited for the interval. Nodes that published every 50 s caused refused uploads for ever |
+| The same from a sealed epoch | An outage of 17 s stopped the healthy last node. An operation started no timeout, and each task waited for its own |
 
 All of them broke the promise that a node can go back until the last node of 0.3.0 stops. No timeout can keep it, since the first publication is irreversible.
 
@@ -40,7 +40,7 @@ All of them broke the promise that a node can go back until the last node of 0.3
 - The gate stays closed while a voter of 0.3.0 is available. The operator, who is upgrading the nodes anyway, decides when to stop it.
 - Until a task has format 4, a stalled epoch does not make an upgraded node refuse uploads. The limit of an epoch's updates and the disk reserve still apply.
   `TestImpairedEarlierVoterPreventsNeitherUploadsNorDowngrade` covers both, and replaces the tests that required a timeout.
-- The tester `final` showed that a pause of 1.5 s counted as a stop. An unavailable voter now gets 15 s, counted in consecutive polls of one leader that has a majority
+- A tester showed that a pause of 1.5 s counted as a stop. An unavailable voter now gets 15 s, counted in consecutive polls of one leader that has a majority
   (`TestGateStaysClosedDuringShortPauseOfLastEarlierVoter`, `TestOutageBeforeFirstOfferDoesNotOpenGate`).
 - The first publication of any task opens every task's gate (`TestPublicationOfOneTaskOpensGatesOfAllTasks`).
 - Raft drops proposals while an offer is pending, so repeated offers are 4 s apart (`TestRefusedOffersLeaveMostTimeForProposals`).
@@ -53,7 +53,7 @@ once its open epoch holds 262,144. If a voter stays down, the first epoch of thi
 
 ## Two ways around the gate
 
-**Found by** the independent tester `cluster` (a model).
+**Found by** an independent tester (a model).
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
-# A round left the wrong model in the application's module (N5.1)
+# A round left the wrong model in the application's module
 
-**Found by** the independent testers `clients` and `devices` (models).
+**Found by** independent testers (models).
 
 **Symptom.** A failed round left the initial model plus noise in a PyTorch module. A successful one left a Flower client on the local-only model.
 

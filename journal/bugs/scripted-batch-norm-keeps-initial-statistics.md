@@ -1,6 +1,6 @@
 # A TorchScript BatchNorm kept its initial statistics
 
-**Found by** the independent tester `devices` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** `TorchLearner` deployed a scripted module with an accuracy of 0.49, against 0.97 for the eager one, and without an error.
 

@@ -1,6 +1,6 @@
 # A minority set a running statistic
 
-**Found by** the independent tester `learning` (a model), with `minority_sets_running_statistic.py` (N2.16).
+**Found by** an independent tester (a model), with `minority_sets_running_statistic.py`.
 
 With `min_release_clients = 100`, 15% of the clients moved a running mean from 1 to 1.5e8. The 200 contributors of a round were averaged in 24 slots before the median, and one faulty value corrupts a slot.
 

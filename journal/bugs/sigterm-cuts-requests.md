@@ -1,6 +1,6 @@
-# SIGTERM cut running requests after 2 s (N6.2)
+# SIGTERM cut running requests after 2 s
 
-**Found by** the independent tester `operator` (a model).
+**Found by** an independent tester (a model).
 
 **Cause.** The drain waited only for check-ins and uploads whose body had arrived.
 

@@ -1,6 +1,6 @@
-# The sizing formula omitted the row sums (N3.10)
+# The sizing formula omitted the row sums
 
-**Found by** the independent tester `epochs` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** Five empty disks of the documented 63.7 GB accepted no upload, with one vector of 8,388,608 parameters and `min_release_clients` = 32.
 

@@ -1,6 +1,6 @@
 # Signatures skipped a partly frozen module's `train` method
 
-**Found by** the independent tester `check-clients` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** A module that sets its dropout rate in `train(mode)` kept dropout on, and two signatures of equal data differed by 74%.
 
@@ -14,7 +14,7 @@
 
 ## Ancestors, locks and cached tensors
 
-The independent tester `clients` (a model) showed three more regressions against 0.3.0: the override was skipped in each ancestor of a merging layer and in a module with a lock,
+An independent tester (a model) showed three more regressions against 0.3.0: the override was skipped in each ancestor of a merging layer and in a module with a lock,
 and a layer that caches a tensor in `eval()` raised `AttributeError`.
 
 **Fix.** `eval()` is called on the whole module, while only the overrides that themselves change a tensor are replaced. A layer that changes a tensor other than a parameter keeps its `training` flag,
@@ -22,7 +22,7 @@ so it does not read its cache. The probe shares attributes that cannot be copied
 
 ## Overrides that change a buffer
 
-The independent tester `final` (a model) showed that a layer whose override changes a buffer kept its training mode, and so its own dropout: a regression of the fix above.
+An independent tester (a model) showed that a layer whose override changes a buffer kept its training mode, and so its own dropout: a regression of the fix above.
 
 **Cause.** Any changed tensor counted, although only one that holds a trainable weight can stop a gradient.
 

@@ -1,6 +1,6 @@
 # A slow disk kept the HTTP port closed after a restart (H1)
 
-**Found by** the independent tester `history` (a model). 0.3.0 has it too.
+**Found by** an independent tester (a model). 0.3.0 has it too.
 
 **Symptom.** A follower that restarted under load, with each fsync delayed by 0.4 s, opened its port after 53.5 s instead of within 20 s.
 
@@ -17,7 +17,7 @@ The tester's script now measures 17.5, 17.9 and 18.1 s, and 1.2 s without the de
 
 ## Many tasks
 
-The port cannot open before `node.Start` returns. The independent tester `closing` (a model) measured 23 to 25 s with 8 tasks and syncs of 0.4 s, because the tasks opened in series.
+The port cannot open before `node.Start` returns. An independent tester (a model) measured 23 to 25 s with 8 tasks and syncs of 0.4 s, because the tasks opened in series.
 The named tasks now open concurrently (`TestStartOfManyTasksOnSlowDiskPrecedesPortDeadline`), and that script passes in 4 of 4 restarts. The cost: each of them holds one segment in memory meanwhile.
 
 Still slower disks needed [another fix](port-waits-for-start.md).

@@ -1,6 +1,6 @@
 # A Go client failed over slowly from several paused nodes
 
-**Found by** the independent tester `connectors` (a model), as a regression that was never released.
+**Found by** an independent tester (a model), as a regression that was never released.
 
 **Symptom.** With 5 of 12 nodes paused, the slowest check-in took 13.6 s instead of 5.7 to 7.7 s.
 

@@ -1,6 +1,6 @@
-# A slow link never completed a check-in while its group trained (N5.2)
+# A slow link never completed a check-in while its group trained
 
-**Found by** the independent tester `clients` (a model). At 32 KiB/s each library downloaded the served model 8 or 9 times, got 404 for the training URL each time, and failed at the retry timeout.
+**Found by** an independent tester (a model). At 32 KiB/s each library downloaded the served model 8 or 9 times, got 404 for the training URL each time, and failed at the retry timeout.
 
 **Cause.** The training URL lasts a few epochs, and was requested after the served model had arrived. The repeated check-in did not name that model in `Acfl-Have`.
 

@@ -1,6 +1,6 @@
 # Personal vocabularies fragmented a community
 
-Found by an independent review (a model): N2.11. The last section is K6.
+Found by an independent review (a model). The last section is K6.
 
 - **How it showed.** 3,000 clients of one community, with 15% of their tokens from personal vocabularies, ended in 26 groups.
 - **Cause.** The clients that overuse one token are just worth `group_cost`. The rule on crossed candidates compared each with a few others, which cover too few clients: 0 to 40% were crossed.
@@ -25,7 +25,7 @@ On a real node, three runs of the first workload ended with 1, 2 and 5 groups, s
 
 ## The cost narrows a promise
 
-An independent review (a model) noted that every community that saves `group_cost` is promised a group (L05). That is not restored, since it conflicts with one group for one community (L01, B07).
+An independent review (a model) noted that every community that saves `group_cost` is promised a group (L05). That is not restored, since it conflicts with one group for one community.
 Take the clients that overuse one token, and call them a dialect. No signature, delta or loss changes, and they save `group_cost`. One promise then demands a group for them, and the other forbids it.
 
 A lower `maxFeatureRatio` was tried on the test's population, one run each. A cell has the group count, which should be 2, and whether the dialect has a group:

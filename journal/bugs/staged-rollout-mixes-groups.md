@@ -1,6 +1,6 @@
 # A staged rollout took a dialect's group
 
-Found by the independent tester `deploy` (a model): N2.8.
+Found by an independent tester (a model).
 
 - **How it showed.** The app reached a large community first. Its 125 clients that had last been in a dialect's group ended that group's anchoring, and the group was merged away.
 - **Cause.** Any 96 migrated clients supplied the centroid.

@@ -1,6 +1,6 @@
 # One partitioned node silenced the stall alert
 
-**Found by** the independent tester `deploy` (a model). With publication delays of 128, 127 and 0 s, `AcflPublicationStalled` stayed inactive.
+**Found by** an independent tester (a model). With publication delays of 128, 127 and 0 s, `AcflPublicationStalled` stayed inactive.
 
 **Cause.** The rule took the minimum over all nodes, and a node that has missed the seal reports 0.
 

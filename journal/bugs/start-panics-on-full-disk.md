@@ -1,6 +1,6 @@
 # A start panicked if opening a file failed
 
-**Found by** the independent tester `discard` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** With `ENOSPC` injected into `openat`, 4 of 68 starts panicked in Pebble's file cache, and 3 of 123 starts of 0.3.0. Nothing was discarded or lost.
 

@@ -1,6 +1,6 @@
 # A node started with a damaged key, and refused its clients
 
-**Found by** the independent tester `http` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** With `"crv": "P256"`, a missing `y` or a damaged PEM point, SIGHUP kept the key, but a restarted node ran and answered 401.
 

@@ -1,6 +1,6 @@
 # `acfl cluster status` blamed the answering node for another's slow disk
 
-**Found by** the independent tester `operator` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** Node 3 had slow fsyncs, and node 1 received the uploads and the command. The error was `node 1 cannot confirm node 1 as serving: no linearizable read within 2s`, after 1 s.
 

@@ -1,6 +1,6 @@
 # `acfl cluster status` succeeded while a node of 0.3.0 stored no payloads
 
-**Found by** the independent tester `cluster` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** During a rolling upgrade the command printed that node's alarm and exited with 0. The next step stopped all uploads.
 

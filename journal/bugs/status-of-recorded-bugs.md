@@ -1,10 +1,10 @@
-# Status of the bugs that were recorded before the last round
+# Status of the bugs that were recorded before 0.3.1
 
 K1 to K70 come from the journal, the manual and the closed issues of 0.3.0. A test beside "open" is an expected failure.
 
 An entry on grouping or model quality is a **bug** if a community is served worse than local-only training or the initial model, or loses a group that it needed, or if the group count keeps growing.
 Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures, unless its row gives new ones.
-"Not reproduced" refers to runs of 0.3.0 by the independent tester `known` (a model), and proves nothing beyond them.
+"Not reproduced" refers to runs of 0.3.0 by an independent tester (a model), and proves nothing beyond them.
 
 | ID | Entry | Status | Evidence |
 |---|---|---|---|
@@ -18,7 +18,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K8 | No release check or routing without loss reports | Open | [Routing was tried and undone](foreign-clients.md). `TestUncheckedModelIsNotServedToUnrelatedClients` |
 | K9 | A served loss rises above its earlier best | Limit | The worst case, Norwegian, was never above the initial model. K10 and K26 have the cases that are bugs |
 | K10 | A community is served worse than the initial model | Reduced; open | [harm-without-a-group.md](harm-without-a-group.md). `TestCoveredNewcomersAreNotWorseOffThanWithInitialModel` |
-| K11 | One slow disk makes all nodes refuse | Fixed in 0.3.0; not reproduced | `TestEpochDoesNotWaitForTheTimeoutOfAnOwnerWhoseDiskBecomesSlow` passes. On 5 nodes at 60 uploads a second, 3,628 of 3,628 were acknowledged; the independent tester `history` (a model) ran 12 nodes with 1.4 million parameters at 216 to 297 a second and fsyncs of 0.1 to 3 s: 136,585 receipts, no loss and no overload refusal. 667 a second was not tried |
+| K11 | One slow disk makes all nodes refuse | Fixed in 0.3.0; not reproduced | `TestEpochDoesNotWaitForTheTimeoutOfAnOwnerWhoseDiskBecomesSlow` passes. On 5 nodes at 60 uploads a second, 3,628 of 3,628 were acknowledged; an independent tester (a model) ran 12 nodes with 1.4 million parameters at 216 to 297 a second and fsyncs of 0.1 to 3 s: 136,585 receipts, no loss and no overload refusal. 667 a second was not tried |
 | K12 | A suspended task blocks membership changes | Fixed | [suspended-task-blocks-the-cluster.md](suspended-task-blocks-the-cluster.md) |
 | K13 | A flipped bit or a rollback, and then a lost disk, lose payloads | Partly fixed; open | Fixed by a [third copy](payload-without-margin.md), and [for a rollback](rolled-back-node-lacks-data.md). While a node is down: `TestPayloadSurvivesLostDiskAndFlippedBitWhileThirdNodeIsDown` |
 | K14 | A rolled-back disk is trusted while a peer is silent | Partly fixed; open | [A bad checksum is fixed](bad-checksum-at-end-of-log.md). An old image of an odd cluster cannot be told from an intact disk by its content: `TestRollbackWithSilentPeerLosesNoEntry`, `TestIsolatedImageFromBeforeGrowthAcknowledgesNothing` |
@@ -72,7 +72,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 | K62 | The race detector crashes on expired timers | Cause removed | [raft-ticker-under-race-detector.md](raft-ticker-under-race-detector.md). The crash itself was not reproduced |
 | K63 | `acfl verify` has gaps | Partly fixed; open, no test | [It sends packed updates](verify-packed-and-slow-reads.md), but knows no change of the base model, and cannot tell a repeated buffer from momentum |
 | K64 | Checkers were loosened | Partly restored | [`communities` is stricter again](../weakened-tests.md). `reads` and `releases` were not examined |
-| K65 | No fault audit of the final code on real machines | Open, no test | This round's histories ran on one machine, with up to 12 nodes |
+| K65 | No fault audit of the final code on real machines | Open, no test | The histories of 0.3.1 ran on one machine, with up to 12 nodes |
 | K66 | Flaky tests were changed until they passed | Partly restored | [The split test asserts its trials, and the alignment test stays pooled](../weakened-tests.md). The private split's retries and the larger inputs were not examined |
 | K67 | Planted bugs can escape | Open, no test | [None escaped in 3 runs of 19 cases](leads-that-are-no-bugs.md), which is too few to bound the rate |
 | K68 | The in-memory disk deadlocks | Fixed | [memory-disk-deadlock.md](memory-disk-deadlock.md) |
@@ -94,7 +94,7 @@ Otherwise it is a **limit**. Those verdicts rest on the entry's recorded figures
 
 ## Nodes down on small disks (K46, K47)
 
-The independent tester `check-scale` (a model) ran 12 local nodes of 17c14de with 1.4 million parameters, 280 updates a second and disks of 3.25 GB.
+An independent tester (a model) ran 12 local nodes of 17c14de with 1.4 million parameters, 280 updates a second and disks of 3.25 GB.
 4 and then 5 nodes were down for 10 minutes each. All 393,893 acknowledged updates were applied, and no disk held over 1.94 GB.
 
 ## Merges in quick succession (K40)

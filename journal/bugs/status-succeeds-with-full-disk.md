@@ -1,6 +1,6 @@
 # `acfl cluster status` succeeded while a node stored no payloads
 
-**Found by** the independent tester `operator` (a model). Release 0.3.0 has the bug too.
+**Found by** an independent tester (a model). Release 0.3.0 has the bug too.
 
 **Symptom.** Node 3 of 3 had 100 MiB free, and the command exited with 0. The next step of a rolling upgrade stopped node 1, and none of 147 uploads got a receipt. Nothing was lost.
 

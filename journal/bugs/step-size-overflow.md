@@ -1,6 +1,6 @@
 # Trials during a pause overflowed the step size
 
-**Found by** the independent tester `learning` (a model), with `paused_trials_overflow_step_size.py` (N3.3).
+**Found by** an independent tester (a model), with `paused_trials_overflow_step_size.py`.
 
 **Symptom.** After about 1,060 epochs of a pause, `GET /v1/groups` failed on `+Inf`, and one honest update stalled the task.
 

@@ -1,6 +1,6 @@
 # Updates from a substitute corrupted its group's running statistics
 
-**Found by** the independent tester `history` (a model), first in a checked history and then with `substitute_ticket_corrupts_statistics.py`. Release 0.3.0 has the bug too.
+**Found by** an independent tester (a model), first in a checked history and then with `substitute_ticket_corrupts_statistics.py`. Release 0.3.0 has the bug too.
 
 **Symptom.** Clients got group A's served model as a substitute while A's candidate was ahead, and their updates were then assigned to A. Every client reported a mean of at most 2 and a variance of at least 0.25. The candidate got 3.0 and 0.002.
 
@@ -16,4 +16,4 @@ The flag also selects the base of the model step, in whichever group gets the up
 
 **Rejected.** Marking the ticket only by its mass: a node of release 0.3.0 would count the update and an upgraded one would not, so they would add different clients to one slot.
 
-**During an upgrade.** A leader of 0.3.0 also applies the mark to the model's step. The independent tester `last` (a model) measured a candidate of 2.79 instead of 2.85, with the optimum at 3.
+**During an upgrade.** A leader of 0.3.0 also applies the mark to the model's step. An independent tester (a model) measured a candidate of 2.79 instead of 2.85, with the optimum at 3.

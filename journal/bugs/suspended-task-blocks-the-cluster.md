@@ -1,6 +1,6 @@
-# A task without disk space kept nodes from voting and members from changing (N3.9)
+# A task without disk space kept nodes from voting and members from changing
 
-**Found by** the independent testers `epochs` and `known` (models).
+**Found by** independent testers (models).
 
 **How it showed.** A task that was suspended for disk space stalled at a merge or at a private release, and no wiped node voted again.
 `member remove` timed out if a node had missed one of that task's blobs.

@@ -1,6 +1,6 @@
 # A traced model in evaluation mode gets frozen statistics
 
-**Found by** the independent tester `files` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** After `torch.fx.symbolic_trace`, `encode_task` freezes the statistics of a `BatchNorm1d(affine=False)` in a trainable backbone.
 

@@ -1,6 +1,6 @@
 # `encode_task` refused a `train` method without a mode parameter
 
-**Found by** the independent tester `files` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** `TypeError` for a module that defines `train(self)`.
 

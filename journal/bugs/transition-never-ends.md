@@ -1,6 +1,6 @@
 # A transition to a new base model never ended
 
-Found by the independent tester `known` (a model): N2.8 and K35.
+Found by an independent tester (a model): K35.
 
 - **How it showed.** 28 of 40 clients migrated. After 30 days the group was still anchored, so a new community got no group (error 0.7 to 1.0).
 - **Cause.** Both stages waited for `transition_share` of the former clients.

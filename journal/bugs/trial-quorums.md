@@ -1,6 +1,6 @@
 # Five faults of a trial's quorum
 
-**Found by** the independent testers `learning`, `epochs`, `access` and `known` (models) (N2.13).
+**Found by** independent testers (models).
 
 | Script | Cause | Fix | Test that failed before |
 |---|---|---|---|
@@ -19,7 +19,7 @@ An independent review (a model) found that every tie was left out, so 5 of 8 rep
 
 **Fix.** Ties count against the quorum again, as in 0.3.0, unless they are over a third of at least 24 reports, or of an exhausted poll. Test: `TestOccasionalTiesCountAgainstTheQuorum`.
 
-**What conflicts.** With more ties, no model reaches 16 of 24, and 0.3.0 served the initial model forever, which breaks B05 (K51).
+**What conflicts.** With more ties, no model reaches 16 of 24, and 0.3.0 served the initial model forever, which breaks a promise (K51).
 In `TestTiedReportsDoNotPreventReleases` a tenth of the clients reports a gain and all others tie. A false tenth can send exactly those reports, so no rule both releases there and excludes what a false fifth can explain.
 The exception stays, since K51 needs only plain use, and a bad release needs colluding clients too. Such a group still needs two standard errors over all reports, and the quorum among the untied ones.
 

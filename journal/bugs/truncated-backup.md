@@ -1,6 +1,6 @@
-# A truncated backup replaced a complete one (N1.8)
+# A truncated backup replaced a complete one
 
-**Found by** the independent tester `operator` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** Behind a proxy that uses HTTP/1.0 upstream, a node that died during a backup gave "Wrote acfl.backup" and exit status 0.
 

@@ -1,6 +1,6 @@
 # Two nodes with a bad checksum counted each other's disks
 
-**Found by** the independent tester `history` (a model). Three of five nodes acknowledged updates and crashed, and two of them got a flipped bit at the end of their logs.
+**Found by** an independent tester (a model). Three of five nodes acknowledged updates and crashed, and two of them got a flipped bit at the end of their logs.
 They started with the two stale nodes, before the intact one. All 3 receipts were lost.
 
 **Cause.** A node with a [bad checksum](bad-checksum-at-end-of-log.md) did not count its own disk, but took every peer that answered for intact.

@@ -1,6 +1,6 @@
 # Two lost probes restarted a Go upload
 
-**Found by** the independent tester `devices` (a model). It is the case that an [earlier fix](lost-probe-restarts-upload.md) left.
+**Found by** an independent tester (a model). It is the case that an [earlier fix](lost-probe-restarts-upload.md) left.
 
 **Symptom.** At 16 KiB/s with a 32 KiB queue and three endpoints, 12 devices restarted 17 uploads in 53 rounds.
 

@@ -1,6 +1,6 @@
 # One report stopped every group's releases
 
-**Found by** the independent tester `outside` (a model), with `one_evaluator_stops_all_releases.py` (N2.3).
+**Found by** an independent tester (a model), with `one_evaluator_stops_all_releases.py`.
 
 **Symptom.** 60 devices had no held-out data. After one report from a further device, every group served the initial model for the 6 days of the run.
 

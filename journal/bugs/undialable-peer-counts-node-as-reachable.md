@@ -1,6 +1,6 @@
 # A node that could not dial a peer refused its calls, but counted as reachable
 
-**Found by** the independent tester `consensus` (a model). It was a regression of [the certificate check](replaced-machine-certificate.md).
+**Found by** an independent tester (a model). It was a regression of [the certificate check](replaced-machine-certificate.md).
 
 **Symptom.** With TLS, a follower restarted while its outbound connections were dropped. Flushes took up to 7.8 s instead of 0.2 s. As the last node of an upgrade from 0.3.0, it stalled all publication.
 

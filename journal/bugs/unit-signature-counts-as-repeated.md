@@ -1,6 +1,6 @@
 # A signature of unit norm always counted as repeated
 
-**Found by** the independent tester `models` (a model), with `library_pull.py flower 1 50`. Flower clients with new data and no evaluation reached an error rate of 0.32 to 0.38, against 0.17 in 0.3.0.
+**Found by** an independent tester (a model), with `library_pull.py flower 1 50`. Flower clients with new data and no evaluation reached an error rate of 0.32 to 0.38, against 0.17 in 0.3.0.
 
 **Cause.** A group [detects new data](initial-pull-stops-learning-from-new-data.md) by a change of the signature's norm. Such a client's signature always has the norm 1, so the group gets the full pull toward the initial model.
 

@@ -1,6 +1,6 @@
 # A key of an unknown algorithm kept a removed key valid
 
-**Found by** the independent tester `last` (a model). It was a regression of [an earlier fix](invalid-entry-keeps-deleted-credential.md).
+**Found by** an independent tester (a model). It was a regression of [an earlier fix](invalid-entry-keeps-deleted-credential.md).
 
 **Symptom.** If only a key on BP-256 or P-256K, or a PEM key of Ed448, remained in a file, the removed key's tokens were accepted after SIGHUP. Such a file also prevented a start.
 

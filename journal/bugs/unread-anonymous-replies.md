@@ -1,6 +1,6 @@
-# Unread replies to anonymous callers exhausted memory (N4.1)
+# Unread replies to anonymous callers exhausted memory
 
-**Found by** the independent tester `access` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** HTTP/2 requests without a token, under a flow-control window of 0, took a node to 2.4 GB in 10 s.
 

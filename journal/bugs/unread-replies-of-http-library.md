@@ -1,6 +1,6 @@
 # Unread replies that net/http writes itself exhausted memory
 
-**Found by** the independent tester `check-edge` (a model), in the fix of [the unread replies](unread-anonymous-replies.md).
+**Found by** an independent tester (a model), in the fix of [the unread replies](unread-anonymous-replies.md).
 
 **Symptom.** HTTP/2 requests with the header `te: x`, under a flow-control window of 0, took a node to 2.4 GB.
 
@@ -16,7 +16,7 @@
 
 ## Memory that net/http holds before any handler runs
 
-**Symptom.** A second test by `check-edge` showed 360 KB for unfinished HTTP/1.1 headers of 2,600 fields, 665 KB for unread
+**Symptom.** A second test by the tester showed 360 KB for unfinished HTTP/1.1 headers of 2,600 fields, 665 KB for unread
 PING acknowledgments, and peaks of 3.4 to 4.6 GB from 500 to 1,000 HTTP/2 connections within the 200 ms.
 
 **Fix.** The node ends TLS below net/http, and estimates from the plain text what net/http will hold. Until a connection authenticates, its input passes only once

@@ -1,6 +1,6 @@
 # A wiped last node of 0.3.0 ends the upgrade
 
-**Found by** the independent tester `operator` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** The last node of 0.3.0 restarted on an empty disk. After 15 s the ledger had format 4, and that node exited, although it was reachable throughout. No data was lost.
 

@@ -1,6 +1,6 @@
 # The upgrade's gate missed the return of the last node of 0.3.0
 
-**Found by** the independent tester `final` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** With epochs of 60 s, the last node of 0.3.0 was paused for 25 s and served for 8 s. A flush during a second pause of 5 s ended the upgrade, and that node exited.
 

@@ -1,6 +1,6 @@
 # New tasks kept `min_group_clients` = 8 after the upgrade
 
-**Found by** the independent tester `operator` (a model). A task that was created through an upgraded node had 8, and one through an added node 5.
+**Found by** an independent tester (a model). A task that was created through an upgraded node had 8, and one through an added node 5.
 
 **Cause.** `acfl init` of 0.3.0 wrote the former default into each `acfl.toml`, and the upgrade step changed only the existing tasks.
 

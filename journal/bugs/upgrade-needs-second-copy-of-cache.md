@@ -1,6 +1,6 @@
 # An upgraded device needed disk space for a second copy of its cache
 
-**Found by** the independent tester `devices` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** With 20 MB of frozen tensors and 10 MiB free, all three libraries failed every round. Go also left a temporary file that filled the disk.
 

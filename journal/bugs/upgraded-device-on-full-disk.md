@@ -1,6 +1,6 @@
 # An upgraded Go device could not connect on a full disk
 
-**Found by** the independent tester `clients` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** `Connect` failed with a cache directory of 0.3.0 on a full disk.
 
@@ -23,7 +23,7 @@ SQLite without a journal would need no space, but a crash could then corrupt the
 
 **Tests.** `test_outbox_without_reserve_is_emptied_on_full_disk`, `test_next_write_stores_postponed_deletion` and `diskSpaceIsFreedBeforeOutboxIsEmptied`.
 
-The independent tester `libraries` (a model) found the same bug in Go. It has the same fix, for `ENOSPC`, and the test `TestOutboxWithoutReserveIsEmptiedOnFullDisk`.
+An independent tester (a model) found the same bug in Go. It has the same fix, for `ENOSPC`, and the test `TestOutboxWithoutReserveIsEmptiedOnFullDisk`.
 
-**Regression in Go.** That fix identified the completed upload by its sequence number alone. The independent tester `retest` (a model) showed that, after a deletion of the state file, it hid and then overwrote another process's update with that number.
+**Regression in Go.** That fix identified the completed upload by its sequence number alone. An independent tester (a model) showed that, after a deletion of the state file, it hid and then overwrote another process's update with that number.
 The client now also compares the ticket and the body, which it keeps in memory until its next write. Test: `TestCompletedUploadDoesNotHideAnotherWithSameSequence`.

@@ -1,6 +1,6 @@
 # An upgraded Java device cannot use its cache offline
 
-**Found by** the independent tester `files` (a model), as a regression against 0.3.0.
+**Found by** an independent tester (a model), as a regression against 0.3.0.
 
 **Symptom.** `getReference` throws `UnavailableException` until the device has been online.
 

@@ -1,6 +1,6 @@
 # An upgraded Python device downloads its model once more
 
-**Found by** the independent tester `devices` (a model): 127,966 bytes in 3 of 3 runs. The changelog named only the reference and the frozen tensors.
+**Found by** an independent tester (a model): 127,966 bytes in 3 of 3 runs. The changelog named only the reference and the frozen tensors.
 
 **Cause.** The library ignores every cache entry of 0.3.0, since such an entry can be another task's body, or be computed from one.
 

@@ -1,4 +1,4 @@
-# `acfl verify` sent no packed update, and could fail on a correct cluster (N7.4, K63, K69)
+# `acfl verify` sent no packed update, and could fail on a correct cluster (K63, K69)
 
 **Found by** the developers.
 

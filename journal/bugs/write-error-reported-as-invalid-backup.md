@@ -1,6 +1,6 @@
 # A failed write was reported as an invalid backup
 
-**Found by** the independent tester `operator` (a model).
+**Found by** an independent tester (a model).
 
 **Symptom.** `acfl backup - >/dev/full` printed `invalid backup: record 3: write ...`.
 
