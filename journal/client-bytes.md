@@ -87,3 +87,21 @@ The clients train a tied LSTM on Norwegian dialects, and an epoch lasts a minute
 A ninth of them are measured, through a relay that counts their bytes. Those keep only their state file between rounds.
 
 Before the step control, seeds 1 and 2 averaged 334 and 349 KB, and 455 and 459 KB in the first hour. With it and the final routing, seed 1 averages 350 KB.
+
+## By hour of training
+
+| Hour of training | Releases | Sent, KB | Received, KB | Check-in, KB |
+|---|---|---|---|---|
+| 1 | 31 | 112 | 401 | 513 |
+| 2 | 10 | 118 | 316 | 434 |
+| 3 | 5 | 115 | 234 | 349 |
+| 4 to 6 | 6 | 112 | 157 | 269 |
+
+- A phone that is new, or was away for many releases, downloads the whole model of up to 610 KB. Its check-in then takes about 730 KB.
+- The bytes follow the model's movement. A real group has about 30 times these clients, and may learn at the pace of the first two hours for longer.
+- If a few groups are each released every few seconds, a node cannot encode a difference for more than about 23 check-ins a second. The others get whole models, as all clients of a private task do.
+- Without `prepare_optimizer`, Adam clients change all rows about equally, so their uploads take up to 600 KB.
+- On `languages`, with 50,000 parameters, packed uploads cost 0.001 nats on average and packed models 0.005, against 0.0001 for `i8` both ways (`go run ./benchmarks/encodings -true-groups`, one seed).
+
+On one loaded AMD EPYC core, a node validates a packed update of 237 KB in 1.2 ms, sketches it in 2.4 ms and adds it in 1.1 ms. It encodes a release of 1.4 million parameters once, in 12 ms, or 22 ms as a difference
+(`go test ./internal/learn/task -run '^$' -bench Packed`).

@@ -63,7 +63,7 @@ Scored by a smoothed unigram model for each group, all these partitions have 88 
 
 ## With training
 
-[algorithm.md](../docs/algorithm.md#results) has the three runs. They used a build without the simulator's signature cache, to fit in 32 GB.
+[Rare dialects](rare-dialects.md#a-million-clients) has the runs. They used a build without the simulator's signature cache, to fit in 32 GB.
 On seed 11, in process, 0.2.0 had 80 groups after 23 minutes, 155 splits and 90 merges; that run was stopped there.
 The 30th group of the run with 2 million clients was split off in minute 36, and is no community's main group.
 

@@ -58,7 +58,7 @@ One run of 24 s each, at 667 check-ins a second. [Guarantees](../docs/guarantees
 
 ## Population
 
-The large population is built as [benchmark.md](../docs/benchmark.md#a-large-population) describes, with `initial_seeds = 256`, and loaded with
+The large population is built as [benchmark.md](../docs/benchmark.md#a-keyboards-fleet) describes, with `initial_seeds = 256`, and loaded with
 `--clients 20000000 --groups 200`. Each figure is one run, on other VMs of the same type.
 
 | With 20 million known clients | Result | Commit |

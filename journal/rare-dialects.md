@@ -67,3 +67,24 @@ A boundary between a group and those whose clients it wins would fix both. It wa
 | A community of under 8 clients holds a seed until the first review (3 cases), or sends half of the updates of the group that it shares (1) | Such a community neither owns a group nor takes one |
 
 The four pass now. No larger series ran with the final check.
+
+## A million clients
+
+The runs below have 30 communities with topics, of which 8 are dialects of 0.05%.
+A million clients send 667 updates a second, in process. A replay has the same signatures and traffic, without training. Seed 11 was used for the design, and seed 22 after its first row.
+
+| Seed | Run | Commit | Groups | Dialects recovered | Last found after | Splits | Undone |
+|---|---|---|---|---|---|---|---|
+| 22 | Training, 40 minutes | `ddac2da` | 32 | 8 | 13 minutes | 31 | 10 |
+| 22 | Three replays, 20 minutes | `8afb845` | 30, 30, 29 | 8, 8, 7 | 20, 20, 13 minutes | 20 each | 1, 1, 4 |
+| 11 | Replay, 40 minutes | `ddac2da` | 30 | 8 | 30 minutes | 13 | 0 |
+| 21 | Replay, 40 minutes | `e56662a` | 30 | 8 | 24 minutes | 15 | 0 |
+
+Seed 22 has 8 communities that report at half the rate, instead of 3, and an elongated community. Its run with training lacks the test that keeps such a community's tail from being split off.
+
+```sh
+acfl simulate --in-process --clients 1000000 --min-community-size 500 --topics 200 --seed 22 \
+  --slow-communities 8 --hours 0.6667 --checkins 1740000 --epoch-seconds 2 --max-stale-hours 0.1
+```
+
+The simulator keeps each client's signature, which takes 16 GB for a million.

@@ -30,7 +30,7 @@ A crash between a model and its manifest leaves a file that differs from the nex
 
 ## Results
 
-`docs/delivery.md` has the figures. The goal was 0.03 in the communities that are large enough. Those with over 400 uploading clients meet it.
+The last section has the figures. The goal was 0.03 in the communities that are large enough. Those with over 400 uploading clients meet it.
 Of the four with about 140, one or two missed it in each run, at 0.038 to 0.048: 100 further clients had not uploaded when the trace ended.
 
 I expected it to help them to count from the start of the published model's trial, instead of from its release. That is as exact, and needs one more field.
@@ -43,3 +43,14 @@ I expected it to help them to count from the start of the published model's tria
 Which community missed changed between the runs, so the gain is within the noise, and the field was removed.
 
 With 6.4 million parameters, publishing 12 groups took 0.8 s, and a poll without changes 0.02 s. A Go device's first selection among four took 0.26 s of CPU besides its forward passes, and an unchanged one 0.07 s (one run each, on a loaded machine).
+
+## By size of the community
+
+On the workload `languages`, a device that never trains has this test loss above a training client with the same data, in nats. The ranges are over communities and two runs.
+
+| Clients that upload in 3 days | Communities | Difference | Cause |
+|---|---|---|---|
+| Over 400 | 10 | 0.000 to 0.011 | |
+| 136 to 143 | 4 | 0.000 to 0.048 | Above 0.03 if the group was published only once |
+| Up to 60, within a larger group | 2 | 0.000 to 0.005 | |
+| 55 to 79, with their own group | 3 | 0.10 to 2.2 | Never published, so a relative's model or the initial one |

@@ -204,7 +204,7 @@ through a power loss of all nodes, a partition of 5 and 7, and 5 wiped disks.
 
 ## Audit of 0.3.0
 
-[Guarantees](../docs/guarantees.md#measured-under-faults) has the runs. `acfl verify` knows no base change, so a separate program, which is not in the repository, logged every HTTP exchange of Go clients.
+[A later section](#the-runs-of-both-audits-of-030) has the runs. `acfl verify` knows no base change, so a separate program, which is not in the repository, logged every HTTP exchange of Go clients.
 Its checks were: equal receipts, gapless indexes, each group's count, each mark in its group's working model and no other mark, equal events and state hashes, ordered versions, `Retry-After`,
 no served model that was not evaluated before, inherited IDs, names and blocks, refused tickets of the old task, and the replies of an ended task. It found each of three errors that I planted in the log.
 
@@ -284,3 +284,23 @@ Two such reads at once corrupt it. An instrumented runtime counted them over all
 | Raft's ticker | 10 to 85, scattered over dozens of tests | None |
 
 The two affected tests then passed 80 of 80 runs, against 19 of 21. `GOMAXPROCS=1` would exclude the crash, but also the parallel schedules in which the detector finds races.
+
+## The runs of both audits of 0.3.0
+
+**No check failed** in one run of 30 minutes at commit `7f6f5a1`, on twelve virtual machines of 4 cores and 8 GB of disk, with TLS, tokens and `initial_seeds = 24`.
+Three loads ran at once, at 210 check-ins a second in all. Each had its own task of 1.4 million parameters, and clients that report losses. Performance has faults at 667 a second.
+
+| Load | Acknowledged updates |
+|---|---|
+| `acfl verify --rate 30 --encoding i8 --parameters 1400000 --operation-interval 20s` | 53,983, through 158 merges, splits and retirements |
+| `acfl bench --rate 150 --groups 16 --parameters 1400000 --connections new` | 270,925, at a p99 latency of 379 ms and a maximum of 2.0 s |
+| 2,380 Go clients that move to a new base model during the zone's outage, with every reply checked | 51,691 |
+
+| Fault | Result |
+|---|---|
+| The leader loses power; the next one is paused for 40 s | No acknowledgment for 0.8 and 0.7 s |
+| A zone of 4 nodes, with the leader, loses every packet that it sends, and then power; 160 s in all | No acknowledgment for 0.8 s. The rate holds |
+| 5 disks are wiped at once; a sixth is then full for 90 s | Those nodes refuse, and rejoin by themselves. The rate holds |
+
+Commit `831c115` passed the checks for 7 minutes as 12 processes on one machine, with disks in memory: 3,245 packed updates of 1.4 million parameters, and 8,334 of `acfl verify` in a small second task.
+Leaders were killed and paused, a zone was lost during a backup, 3 disks were full, and 5 were wiped twice. Killing all 12 interrupted acknowledgments for 4 s.

@@ -116,7 +116,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The disk of node {{ $labels.instance }} would limit the present upload rate if a zone failed, or does so already.
-          description: Enlarge it; docs/operations.md has the formula. Nothing is lost, since the cluster refuses what does not fit.
+          description: Enlarge it to the size that acfl plan prints. Nothing is lost, since the cluster refuses what does not fit.
 
       - alert: AcflMemoryHeadroomLow
         expr: max_over_time(process_resident_memory_bytes[10m]) > 0.7 * acfl_memory_limit_bytes
@@ -124,7 +124,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.instance }} uses over 70% of its memory, and needs more while other nodes are down.
-          description: Add memory; docs/operations.md has the formula.
+          description: Add memory; acfl plan prints the size.
 
       - alert: AcflGroupWorseThanLocal
         expr: |

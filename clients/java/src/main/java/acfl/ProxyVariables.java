@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** HTTPS_PROXY, HTTP_PROXY and NO_PROXY, with the rules of docs/api.md. It resolves no name. */
+/** HTTPS_PROXY, HTTP_PROXY and NO_PROXY, as in docs/libraries.md. It resolves no name. */
 record ProxyVariables(Map<String, String> environment) {
   private static final String OCTET = "(25[0-5]|2[0-4][0-9]|1[0-9]{2}|[1-9]?[0-9])";
   private static final Pattern IPV4_ADDRESS = Pattern.compile(OCTET + "(\\." + OCTET + "){3}");
