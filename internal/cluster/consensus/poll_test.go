@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -133,7 +134,10 @@ func TestEntriesOfRestartedLeaderSetFloor(t *testing.T) {
 				err := c.tryWrite(c.nodes[leader].Replica, 100*time.Millisecond)
 				require.True(t, (err == nil) == isCommitted, "the write returned the error %v", err)
 				c.crashNodes(leader, followers[0], followers[1])
+				// Heal would otherwise deliver the held entry to followers[2:], if their readers run before the next Partition.
+				c.network.ResetConnections(c.nodes[leader].address)
 				c.network.Heal()
+				synctest.Wait()
 				c.network.Partition(c.listAddresses(leader), c.listAddresses(followers[2:]...))
 				c.nodes[followers[1]].disk = image
 				c.startNodes(leader, followers[1])
