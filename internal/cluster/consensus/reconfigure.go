@@ -219,7 +219,8 @@ func (c *reconfigurer) checkQuorumAfter(ctx context.Context, current, next *wire
 }
 
 func (c *reconfigurer) prepareChange(ctx context.Context, current, next *wire.Membership, request *wire.ChangeRequest) error {
-	if request.NodeId == c.options.NodeID {
+	// A leader commits its own removal. After a transfer, a successor with worse links would return the leadership before it is prepared.
+	if request.NodeId == c.options.NodeID && request.Type != wire.ChangeRequest_REMOVE {
 		return cmp.Or(c.TransferLeadership(ctx), errNotLeader)
 	}
 	if request.Type == wire.ChangeRequest_JOIN {
