@@ -143,3 +143,53 @@ func TestMergedGroupStaysPublishedUntilItsSuccessorIs(t *testing.T) {
 	manifest, _ = publishUpdates("second-")
 	require.True(t, manifest.FindGroup(merged) == nil && manifest.FindGroup(successor) != nil, "the last manifest is %+v", manifest)
 }
+
+func TestRestoreOverLiveTaskWithdrawsPublishedModels(t *testing.T) {
+	t.Parallel()
+	c, directory, backupFile := startTestCluster(t, 1, nil), t.TempDir(), filepath.Join(t.TempDir(), "backup")
+	host := httptest.NewServer(http.FileServer(http.Dir(directory)))
+	defer host.Close()
+	options := client.SelectOptions{BaseURL: host.URL, StateDirectory: t.TempDir()}
+	// Each later model has a larger weight, so the device rule alone never returns to an earlier one.
+	publishAndSelectWeight := func() float32 {
+		c.requireOutput("Manifest", "model", "publish", directory)
+		return require.Value(client.SelectModel(t.Context(), options, func(model *client.Model) (float64, error) {
+			return 100 - 10*float64(model.Parameters["weight"][0]), nil
+		})).Parameters["weight"][0]
+	}
+	contributeUpdates := func(prefix string) {
+		for index := range 4 {
+			c.contributeUpdate(0, fmt.Sprint(prefix, index))
+		}
+		c.requireOutput("Published version", "epoch", "flush")
+	}
+	c.createTask()
+	// With fewer clients to a release, an epoch that ends before the last update would leave that one buffered.
+	c.requireOutput("An operator set", "settings", "set", "grouping.min_publication_clients=4", "grouping.min_release_clients=4")
+	contributeUpdates("first-")
+	expected := publishAndSelectWeight()
+	c.requireOutput("Wrote", "backup", backupFile)
+	contributeUpdates("second-")
+	laterWeight := publishAndSelectWeight()
+	require.True(t, 0 < expected && expected < laterWeight, "the weights are %v and %v, expected an increase", expected, laterWeight)
+
+	c.requireOutput("restored", "restore", backupFile, "--replace", "--yes")
+	actual := publishAndSelectWeight()
+	require.True(t, actual == expected, "the weight is %v after the restore, expected the backup's %v", actual, expected)
+	sequence := readManifest(t, directory).Sequence
+	require.True(t, publishAndSelectWeight() == expected && readManifest(t, directory).Sequence == sequence, "the next pass changed the manifest")
+}
+
+func TestBufferedUpdateDoesNotCountTowardPublication(t *testing.T) {
+	t.Parallel()
+	c, directory := startTestCluster(t, 1, nil), t.TempDir()
+	c.createTask()
+	c.requireOutput("An operator set", "settings", "set", "grouping.min_publication_clients=4", "grouping.min_release_clients=3")
+	for index, expectedCount := range []int{0, 0, 0, 0, 0, 1} {
+		c.contributeUpdate(0, fmt.Sprint("device-", index))
+		c.requireOutput("Published version", "epoch", "flush")
+		result := queryCluster[publish.Result](c, "model", "publish", directory)
+		require.True(t, len(result.UpdatedGroups) == expectedCount,
+			"after %d clients the result is %+v, expected %d updated groups", index+1, result, expectedCount)
+	}
+}
