@@ -73,6 +73,8 @@ func (c *Client) ask(ctx context.Context, heldOut *lossCache) (Answer, error) {
 	if answer.Deferral, answer.NextUploadDelay = parseDeferral(header); answer.Deferral != "" {
 		answer.IsRefreshRequired, err = c.acceptDeferral(header, heldOut)
 	}
+	// The round can end or fail before a check-in repeats the withdrawal.
+	c.advanceState(c.state.applyWithdrawal(r.header, header))
 	c.answer = answer
 	return answer, err
 }

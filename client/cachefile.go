@@ -11,6 +11,8 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/zeebo/xxh3"
+
+	"github.com/acfl/acfl/internal/base/atomicfile"
 )
 
 // The files in Options.CacheDirectory. Each holds one reply body:
@@ -53,7 +55,7 @@ func (c *Cluster) runWithCacheLock(fileName string, write func() error) error {
 	}
 	c.cacheFileMutex.Lock()
 	defer c.cacheFileMutex.Unlock()
-	_ = os.MkdirAll(c.cacheDirectory, 0o700) // write reports the same error.
+	_ = atomicfile.CreateDirectory(c.cacheDirectory, 0o700) // write reports the same error.
 	lock := flock.New(filepath.Join(c.cacheDirectory, fileName+".lock"))
 	defer lock.Close()
 	if isLocked, err := lock.TryLock(); !isLocked && err == nil {

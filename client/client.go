@@ -320,10 +320,7 @@ func (c *Client) downloadModels(ctx context.Context, r request, held *Model) (_ 
 	next := c.state
 	next.VersionFloor = model.Version
 	next.Received = cmp.Or(getOpaqueHeader(header, api.HeaderReceived, api.MaxReceivedBytes), next.Received)
-	if header.Get(api.HeaderWithdrawn) == api.HeaderTrue && r.header.Get(api.HeaderIncumbent) != "" {
-		next.Deployed = nil
-	}
-	c.advanceState(next)
+	c.advanceState(next.applyWithdrawal(r.header, header))
 	c.base = cmp.Or(model.base, c.base)
 	model.Model = c.cluster.copyUnlessShared(model.Model)
 	return &Assignment{GroupModel: model, candidate: candidate}, header, nil

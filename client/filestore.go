@@ -55,14 +55,18 @@ func (s State) computeChecksum() uint32 {
 
 // LoadState implements Store.
 func (s FileStore) LoadState() (State, error) {
-	// A save can have failed, or its process ended, between a rename and this sync. A failing disk must still be readable.
-	_ = atomicfile.SyncDirectory(filepath.Dir(s.Path))
+	defer syncVisibleEntries(filepath.Dir(s.Path))
 	state, err := s.loadStateFile()
 	if err == nil {
 		state.Deployed, err = s.loadModelFile()
 	}
 	return state, err
 }
+
+// syncVisibleEntries makes the renames and deletions in directory durable. A save can have failed, or its process ended,
+// before its own sync, and a power failure must not undo what a device has read and deployed. A failing disk must
+// still be readable, so there is no error.
+func syncVisibleEntries(directory string) { _ = atomicfile.SyncDirectory(directory) }
 
 func (s FileStore) loadStateFile() (State, error) {
 	data, err := os.ReadFile(s.Path)
@@ -100,6 +104,7 @@ func (s FileStore) SaveState(state State) error {
 		})
 	}
 	if err != nil {
+		syncVisibleEntries(filepath.Dir(s.Path))
 		if stored, loadErr := s.loadStateFile(); loadErr == nil && stored.Pending == nil {
 			_ = s.updateReserve(stored) // Freeing the reserve returns no error.
 		}
@@ -183,14 +188,16 @@ func (s FileStore) updateReserve(next State) error {
 		_ = os.Remove(path) // The write that follows reports a failure of the file system.
 		return nil
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	file, err := createFile(path)
+	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, make([]byte, reserveBytes), 0o600)
+	_, err = file.Write(make([]byte, reserveBytes))
+	return errors.Join(err, file.Close())
 }
 
 func (s FileStore) lockState() (*flock.Flock, error) {
-	if err := os.MkdirAll(filepath.Dir(s.Path), 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(filepath.Dir(s.Path), 0o700); err != nil {
 		return nil, err
 	}
 	lock := flock.New(s.Path + ".lock")
@@ -202,12 +209,19 @@ func (s FileStore) lockState() (*flock.Flock, error) {
 	return lock, nil
 }
 
+// createFile creates or truncates the file at path, and creates its directory if that is absent.
+func createFile(path string) (*os.File, error) {
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		if err := atomicfile.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
+			return nil, err
+		}
+	}
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+}
+
 // replaceFile writes path atomically. The temporary file has a fixed name, so crashes do not accumulate copies.
 func replaceFile(path string, write func(io.Writer) error) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	temporary, err := os.OpenFile(path+temporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	temporary, err := createFile(path + temporarySuffix)
 	if err != nil {
 		return err
 	}

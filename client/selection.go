@@ -123,8 +123,12 @@ func (s *selector) getSelection() *Selection {
 // adoptManifest stores the state before any candidate is downloaded, so that a withdrawal outlasts a failure.
 func (s *selector) adoptManifest(ctx context.Context, manifest *api.Manifest) error {
 	state, isNew := &s.state, manifest.Sequence != s.state.Sequence || manifest.TaskID != s.state.TaskID
-	if state.TaskID != manifest.TaskID || state.Incumbent != nil && api.IsWithdrawn(state.Incumbent.Entry, manifest.Withdrawals) {
+	if state.TaskID != manifest.TaskID {
 		state.dropIncumbent()
+	} else if incumbent := state.Incumbent; incumbent != nil && api.IsWithdrawn(incumbent.Entry, manifest.Withdrawals) {
+		if state.dropIncumbent(); incumbent.Model != state.Initial {
+			s.store.deleteFile(incumbent.Model)
+		}
 	}
 	state.TaskID, state.Sequence = manifest.TaskID, manifest.Sequence
 	state.Tensors, state.Initial, state.Frozen = manifest.Tensors, manifest.Initial, manifest.Frozen

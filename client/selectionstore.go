@@ -16,6 +16,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/atomicfile"
 )
 
 const (
@@ -60,7 +61,7 @@ func (s selectionStore) lock(ctx context.Context) (*flock.Flock, error) {
 	if s.directory == "" {
 		return nil, errors.New("SelectOptions.StateDirectory is required")
 	}
-	if err := os.MkdirAll(s.directory, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(s.directory, 0o700); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(s.directory, selectionFileName+".lock"))
@@ -70,6 +71,7 @@ func (s selectionStore) lock(ctx context.Context) (*flock.Flock, error) {
 
 // loadState returns the zero state if the file is absent or damaged, since the host can replace all of it.
 func (s selectionStore) loadState() (state selectionState, _ error) {
+	defer syncVisibleEntries(s.directory)
 	content, err := os.ReadFile(filepath.Join(s.directory, selectionFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return state, err
@@ -99,8 +101,18 @@ func (s selectionStore) saveState(state selectionState) error {
 	return nil
 }
 
+// deleteFile needs no disk space, unlike saveState.
+func (s selectionStore) deleteFile(file api.File) {
+	_ = os.Remove(s.getPath(file)) // The next saveState repeats a failed deletion.
+	syncVisibleEntries(s.directory)
+}
+
+func (s selectionStore) getPath(file api.File) string {
+	return filepath.Join(s.directory, filepath.Base(file.GetName()))
+}
+
 func (s selectionStore) readFile(file api.File) ([]byte, error) {
-	path := filepath.Join(s.directory, filepath.Base(file.GetName()))
+	path := s.getPath(file)
 	content, err := os.ReadFile(path)
 	if err == nil && api.DescribeFile(content) != file {
 		err = fmt.Errorf("%s: %w", path, errDamagedFile)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"net/http"
 
 	"github.com/gofrs/flock"
 
@@ -30,6 +31,14 @@ type State struct {
 
 	// isDeployedSaved is set in the argument of SaveState if the store is known to hold Deployed.
 	isDeployedSaved bool
+}
+
+// applyWithdrawal returns s without its model, and due for a refresh, if the reply to an ask or a check-in withdraws it.
+func (s State) applyWithdrawal(requestHeader, replyHeader http.Header) State {
+	if replyHeader.Get(api.HeaderWithdrawn) == api.HeaderTrue && requestHeader.Get(api.HeaderIncumbent) != "" {
+		s.Deployed, s.RefreshedAt = nil, 0
+	}
+	return s
 }
 
 // PendingUpload holds the exact bytes of an upload, so that a resend is recognized as a duplicate.

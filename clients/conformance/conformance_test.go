@@ -68,6 +68,7 @@ var suites = map[string]struct {
 		"model_urls":           checkModelURLs,
 		"device_rule":          checkDeviceRule,
 		"personal_model":       checkPersonalModel,
+		"deferred_withdrawal":  checkWithdrawalInDeferral,
 		"offline_round":        checkOfflineRound,
 	}},
 	"foreign_task": {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{

@@ -141,6 +141,22 @@ func checkDeviceRule(_ *testing.T, d *device) {
 	g.requireDecision("served", -5, 0, math.NaN())
 }
 
+// checkWithdrawalInDeferral withdraws the model in a reply after which the device may send no check-in.
+func checkWithdrawalInDeferral(_ *testing.T, d *device) {
+	g := newRegistry(d)
+	g.offerModel("2")
+	g.requireDecision("served", 2, 0, 2)
+	g.injectFaults(kindAsk, deferRequest(api.DeferralCapacity, api.HeaderWithdrawn, api.HeaderTrue, "Retry-After", "600"))
+	g.requireDecision("initial", 0, 0, 2)
+	g.requireModelAfterRestart(0)
+
+	// The next deferred round replaces it, although the last refresh is recent.
+	g.offerModel("1")
+	g.setClockOffset(601)
+	g.injectFaults(kindAsk, deferRequest(api.DeferralGroup))
+	g.requireDecision("served", 1, 0, 2)
+}
+
 func checkPersonalModel(_ *testing.T, d *device) {
 	g := newRegistry(d)
 	// The fine-tuned model is better on held-out data only.

@@ -10,7 +10,18 @@ import (
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-func init() { suites["constant_model"].scenarios["unstorable_decision"] = checkUnstorableDecision }
+func init() {
+	scenarios := suites["constant_model"].scenarios
+	scenarios["unstorable_decision"] = checkUnstorableDecision
+	scenarios["full_disk_withdrawal"] = checkWithdrawalOnFullDisk
+	scenarios["full_disk_selection"] = checkPublishedWithdrawalOnFullDisk
+}
+
+// limitFileSize applies until the driver restarts. With 0, a file can only be created, truncated, renamed or deleted.
+func (d *device) limitFileSize(byteCount int) {
+	limit := unix.Rlimit{Cur: uint64(byteCount), Max: uint64(byteCount)}
+	require.NoError(d.t, unix.Prlimit(d.process.Process.Pid, unix.RLIMIT_FSIZE, &limit, nil))
+}
 
 // checkUnstorableDecision limits the size of the driver's files to less than an F32 model, and more than an I8 one.
 func checkUnstorableDecision(t *testing.T, d *device) {
@@ -19,21 +30,45 @@ func checkUnstorableDecision(t *testing.T, d *device) {
 	}
 	g := newRegistry(d)
 	g.encoding = api.EncodingI8
-	limitFileSize := func() {
-		limit := uint64(3 * d.cluster.task.ParameterCount)
-		require.NoError(t, unix.Prlimit(d.process.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
-	}
 	g.offerModel("2")
 	g.requireDecision("served", 2, 0, 3)
-	limitFileSize()
+	d.limitFileSize(3 * d.cluster.task.ParameterCount)
 	g.offerModel("3")
 	g.requireDecision("incumbent", 2, 0, 3)
 	g.requireModelAfterRestart(2)
 
 	g.offerModel("1")
 	g.requireDecision("incumbent", 2, 0, 3)
-	limitFileSize()
+	d.limitFileSize(3 * d.cluster.task.ParameterCount)
 	g.offerModel("1", api.HeaderWithdrawn, api.HeaderTrue)
 	g.requireDecision("initial", 0, 0, 3)
 	g.requireModelAfterRestart(0)
+}
+
+func checkWithdrawalOnFullDisk(_ *testing.T, d *device) {
+	g := newRegistry(d)
+	g.offerModel("2")
+	g.requireDecision("served", 2, 0, 3)
+	d.limitFileSize(0)
+	g.offerModel("1", api.HeaderWithdrawn, api.HeaderTrue)
+	g.requireError("decide 3 0", "")
+	g.requireModelAfterRestart(0)
+
+	// The deletion does not apply to the next model.
+	g.offerModel("1")
+	g.requireDecision("served", 1, 0, 3)
+	g.requireModelAfterRestart(1)
+}
+
+func checkPublishedWithdrawalOnFullDisk(_ *testing.T, d *device) {
+	h := startStaticHost(d)
+	h.publishModels(2)
+	h.requireSelection("2", "served 1 2.00 2")
+	d.limitFileSize(0)
+	h.manifest.Withdrawals = []api.Withdrawal{{After: "e0", Last: "e1"}}
+	h.publishModels(1)
+	h.requireError(h.formatCommand("2"), "")
+	h.requireStoredModel("initial 0 0.00")
+	h.requireSelection("2", "served 1 1.00 2")
+	h.requireStoredModel("incumbent 1 1.00")
 }

@@ -1,6 +1,7 @@
 """A state file on a full disk, and one that SQLite cannot write."""
 
 import errno
+import os
 import sqlite3
 from contextlib import closing
 from pathlib import Path
@@ -129,3 +130,20 @@ def test_damaged_write_version_is_named(tmp_path):
 def test_unusable_path_is_named(tmp_path):
     with pytest.raises(acfl.AcflError, match=f"cannot open state_file {tmp_path}"):
         State(tmp_path)
+
+
+def test_commit_whose_sync_failed_is_synced_before_it_is_read(tmp_path, monkeypatch):
+    class UnsyncedConnection(FullDiskConnection):
+        def __exit__(self, *exception):
+            self.connection.commit()
+            raise sqlite3.OperationalError("disk I/O error")
+
+    synced_inodes = []
+    with closing(State(tmp_path / "state.db")) as state:
+        assert state.get_value("deployment.key") is None
+        state._database = UnsyncedConnection(state._database, tmp_path)
+        with pytest.raises(acfl.AcflError, match="disk I/O error"):
+            state.set_values({"deployment.key": "new"})
+        monkeypatch.setattr(os, "fsync", lambda file: synced_inodes.append(os.fstat(file).st_ino))
+        assert state.get_value("deployment.key") == "new"
+        assert (tmp_path / "state.db-journal").stat().st_ino in synced_inodes

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -52,6 +53,30 @@ func WriteThrough(temporary *os.File, path string, write func(io.Writer) error) 
 		return fmt.Errorf("%w: %w", ErrNotDurable, err)
 	}
 	return nil
+}
+
+// CreateDirectory is a durable os.MkdirAll.
+func CreateDirectory(path string, mode fs.FileMode) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		// An earlier call can have ended before its sync. The parent of a directory of another origin can be unreadable.
+		_ = SyncDirectory(parent)
+		return nil
+	} else if parent == path {
+		return err
+	}
+	if err := CreateDirectory(parent, mode); err != nil {
+		return err
+	}
+	// Unlike os.Mkdir, it accepts a directory that was created concurrently.
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return SyncDirectory(parent)
 }
 
 // SyncDirectory makes the entries of the directory at path durable.

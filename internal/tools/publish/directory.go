@@ -34,7 +34,7 @@ func openDirectory(path string) (*directory, error) {
 		return nil, errors.New("the directory's path is empty")
 	}
 	// A web server, which runs as another user, reads the files.
-	if err := os.MkdirAll(filepath.Join(path, api.ModelDirectoryName), 0o755); err != nil {
+	if err := atomicfile.CreateDirectory(filepath.Join(path, api.ModelDirectoryName), 0o755); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(path, lockFileName))

@@ -219,7 +219,10 @@ class Client:
             raise
         self._invitation = answer._invitation
         if answer.deferral and self._schedule.accept_deferral(reply, has_held_out_data):
-            return replace(answer, is_refresh_required=True)
+            answer = replace(answer, is_refresh_required=True)
+        # The round can end or fail before a check-in repeats the withdrawal.
+        if reply.headers.get("Acfl-Withdrawn") == "1":
+            self._delete_withdrawn_model()
         return answer
 
     def check_in(
@@ -441,8 +444,9 @@ class Client:
         task = self.cluster.get_task()
         write_deployment(self._cache, task, self._get_frozen_tensors(), deployment)
 
-    def _delete_deployment(self) -> None:
-        self._state.delete_values(["deployment.key"])
+    def _delete_withdrawn_model(self) -> None:
+        self._schedule.require_refresh()
+        self._state.delete_model()
 
     def _download_head(self, assignment: Assignment) -> Parameters | None:
         """Return the head of the client's group, unless it is the served model or unavailable."""

@@ -72,6 +72,10 @@ class Schedule:
         ask_after = int(self._clock() + min(seconds, _REFRESH_INTERVAL_SECONDS))
         self._state.update_values({"ask_after": ask_after})
 
+    def require_refresh(self) -> None:
+        """The next write stores that a deferred round must refresh the model."""
+        self._state.stage_values({"refreshed_at": 0})
+
     @contextmanager
     def record_refresh(self) -> Iterator[None]:
         """Store refreshed_at with the first write of the block, or else after the block."""

@@ -98,6 +98,8 @@ def select_model(
         if stored is not None and manifest.sequence < stored.sequence:
             store.load_bodies(stored)
         else:
+            if stored is not None and stored.task_id == manifest.task_id:
+                store.apply_withdrawals(manifest)
             store.load_bodies(manifest)
             store.accept_manifest(stored)
             _decide_model(store, evaluate_all_data, locale, max_candidates)
@@ -193,9 +195,15 @@ class _Store:
             self._frozen = {**decode_tensors(self.bodies["frozen"])[0], **self._frozen}
         share_large_arrays(self._frozen.values())
 
+    def apply_withdrawals(self, manifest: Manifest) -> None:
+        """Delete a withdrawn incumbent. Any later download or write can fail."""
+        if self.incumbent is not None and manifest.is_withdrawn(self.incumbent.entry):
+            self._state.delete_model()
+            self.incumbent, self.tried = None, []
+
     def accept_manifest(self, stored: Manifest | None) -> None:
-        """Store self.manifest before any candidate is downloaded, so that a withdrawal lasts."""
-        manifest, incumbent = self.manifest, self.incumbent
+        """Store self.manifest and its shared files, and drop the choice of another task."""
+        manifest = self.manifest
         files = {
             name: file
             for name, file in manifest.shared_files.items()
@@ -205,9 +213,10 @@ class _Store:
             return
         # A body that cannot be decoded must not replace a usable one.
         self.decode_body(self.bodies["initial"])
-        is_same_task = stored is not None and stored.task_id == manifest.task_id
-        is_kept = is_same_task and not (incumbent and manifest.is_withdrawn(incumbent.entry))
-        self.save_choice(incumbent if is_kept else None, self.tried if is_kept else [], files)
+        if stored is not None and stored.task_id == manifest.task_id:
+            self.save_choice(self.incumbent, self.tried, files)
+        else:
+            self.save_choice(None, [], files)
 
     def deploy_group(self, group: Group, body: bytes, excess: float, tried: list[str]) -> None:
         self.decode_body(body)

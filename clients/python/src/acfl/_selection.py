@@ -41,7 +41,7 @@ class Selection:
         self._candidates: dict[ModelSource, Deployment] = {}
         self.losses: dict[ModelSource, float | None] = {}
         if assignment._is_incumbent_withdrawn:
-            client._delete_deployment()
+            client._delete_withdrawn_model()
         incumbent = client._read_deployment()
         self._excess = incumbent.excess if incumbent else 1.0
         if incumbent is not None:
@@ -89,5 +89,5 @@ class Selection:
             del self.losses[source]
         if incumbent is not None and select_source(self.losses, self._excess)[0] != "initial":
             return incumbent
-        self._client._delete_deployment()
+        self._client._state.delete_model()
         return self._candidates["initial"]

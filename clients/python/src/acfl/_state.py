@@ -26,6 +26,7 @@ The cached bodies are:
                           FINGERPRINT is its entry
 
 While the outbox holds an update, the file PATH-reserve holds the disk space for emptying it.
+The empty file PATH-deleted-model stands for a deletion of the model that found no disk space.
 """
 
 import json
@@ -38,12 +39,15 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from acfl._directory import create_directory, try_sync
 from acfl._errors import AcflError
 
 _FORMAT_VERSION = 2
 # A deletion journals a few pages of the table and its index, and one for each 1,000 that it frees.
 _MIN_RESERVE_PAGE_COUNT = 32
 _VALUE_BYTES_PER_JOURNAL_BYTE = 500
+# The model of a Client, and that of select_model.
+_MODEL_KEYS = ("deployment.key", "incumbent.key")
 _REPAIR_ADVICE = "delete it to continue without its pending update and local tensors"
 
 _logger = logging.getLogger("acfl")
@@ -62,10 +66,14 @@ class State:
     def __init__(self, path: str | os.PathLike[str] | None, page_bytes: int = 4096) -> None:
         self._path = path
         self._pending_values: dict[str, int | str | None] = {}
-        self._reserve_path = None if path is None else Path(f"{os.path.abspath(path)}-reserve")
+        self._reserve_path = _get_sibling_path(path, "reserve")
+        self._journal_path = _get_sibling_path(path, "journal")
+        self._tombstone_path = _get_sibling_path(path, "deleted-model")
+        # False while a commit can be visible but not durable.
+        self._is_synced = False
         try:
             if path is not None:
-                Path(path).parent.mkdir(parents=True, exist_ok=True)
+                create_directory(Path(path).resolve().parent)
                 # Opening an existing file here would release the POSIX lock of its current owner.
                 if not Path(path).exists():
                     Path(path).touch(mode=0o600)
@@ -82,6 +90,8 @@ class State:
         except (sqlite3.Error, UnicodeDecodeError, AcflError) as error:
             self.close()
             raise AcflError(f"cannot open state_file {path}: {error}") from error
+        if self._tombstone_path is not None and self._tombstone_path.exists():
+            self._pending_values |= dict.fromkeys(_MODEL_KEYS)
 
     def _initialize(self, page_bytes: int) -> None:
         # secure_delete and journal_size_limit leave no copy of an acknowledged update on disk.
@@ -121,6 +131,7 @@ class State:
 
     def get_value(self, key: str, default: Any = None) -> Any:
         """Return the value of key. A damaged value raises ChecksumError."""
+        self._sync_visible_commit()
         if key in self._pending_values:
             return default if self._pending_values[key] is None else self._pending_values[key]
         query = "SELECT value, checksum FROM state WHERE key = ?"
@@ -147,6 +158,10 @@ class State:
                 else:
                     row = (key, value, _compute_checksum(key, value))
                     self._database.execute("REPLACE INTO state VALUES (?, ?, ?)", row)
+        if self._tombstone_path is not None and self._tombstone_path.exists():
+            with self._convert_write_errors():
+                self._tombstone_path.unlink()
+            self._is_synced = try_sync(self._tombstone_path.parent)
         self._pending_values.clear()
 
     def stage_values(self, values: Mapping[str, int | str]) -> None:
@@ -194,6 +209,18 @@ class State:
         except AcflError as error:
             _logger.warning("postponing the deletion of %s: %s", sorted(keys), error)
 
+    def delete_model(self) -> None:
+        """Make the stored model read as absent, also on a full disk and after a restart."""
+        self._pending_values |= dict.fromkeys(_MODEL_KEYS)
+        try:
+            self.write_deletions()
+        except AcflError as error:
+            _logger.warning("postponing the deletion of the model: %s", error)
+            if self._tombstone_path is not None:
+                with suppress(OSError):
+                    self._tombstone_path.touch(mode=0o600)
+                self._sync_visible_commit()
+
     def write_deletions(self, deleted_namespaces: Collection[str] = ()) -> None:
         """Delete the keys NAMESPACE.* and those of delete_values, even without space for a copy."""
         with self._convert_write_errors():
@@ -208,12 +235,27 @@ class State:
                 finally:
                     self._database.execute("PRAGMA secure_delete = ON")
 
+    def _sync_visible_commit(self) -> None:
+        """Keep a power failure from undoing what a device reads and deploys.
+
+        A commit becomes visible when SQLite truncates its journal, and durable only with the next
+        sync. In between, the sync can have failed or the process ended.
+        """
+        if not self._is_synced and (path := self._journal_path) is not None:
+            self._is_synced = try_sync(path) & try_sync(path.parent)
+
     @contextmanager
     def _convert_write_errors(self) -> Iterator[None]:
         try:
             yield
         except (OSError, sqlite3.Error) as error:
+            self._is_synced = False
             raise AcflError(f"cannot write state_file {self._path}: {error}") from error
+
+
+def _get_sibling_path(path: str | os.PathLike[str] | None, suffix: str) -> Path | None:
+    """SQLite too resolves symbolic links before it adds a suffix."""
+    return None if path is None else Path(f"{os.path.realpath(path)}-{suffix}")
 
 
 def _compute_checksum(key: str, value: object) -> int:

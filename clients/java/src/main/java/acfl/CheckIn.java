@@ -26,6 +26,7 @@ final class CheckIn {
   // Holds the last model's body under its ETag.
   private final StoredFile modelFile;
   private final StoredFile.Content lastModel;
+  private final DeploymentStore deployments;
   private final VersionFloor floorStore;
   private final VersionFloor.Value floor;
 
@@ -44,6 +45,7 @@ final class CheckIn {
     decoder = new ModelDecoder(directory, sender, task, taskCache.getReference(), encoding);
     modelFile = directory.getFile("model");
     lastModel = modelFile.readCachedContent();
+    deployments = new DeploymentStore(directory);
     this.floorStore = floorStore;
     floor = floorStore.loadValue(task.id());
   }
@@ -146,6 +148,10 @@ final class CheckIn {
           "model version %d is older than version %d, which this client has received;"
               + " delete %s if the cluster was created anew",
           headers.version(), floor.version(), floorStore.getPath());
+    }
+    // This precedes the downloads, which fail on a full disk.
+    if (headers.isIncumbentWithdrawn() && commonHeaders.containsKey("Acfl-Incumbent")) {
+      deployments.deleteDeployment();
     }
     List<String> trainingPaths = ModelDecoder.parseModelPaths(reply, "Acfl-Training-Url", 1);
     Model model = null;

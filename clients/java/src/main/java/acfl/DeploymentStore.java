@@ -1,7 +1,6 @@
 package acfl;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 
 /**
  * The model that the last round deployed. The file's key is the task ID, and its body is an F32
@@ -15,14 +14,9 @@ record DeploymentStore(StateDirectory directory) {
   /** Returns null for the initial model. */
   Deployment loadDeployment(Task task) throws IOException {
     StoredFile.Content content = getFile().hasKey(task.id()) ? getFile().readCachedContent() : null;
+    directory.syncVisibleEntries();
     if (content == null) {
       return null;
-    }
-    try {
-      // A save can have failed, or its process ended, between its rename and this sync.
-      StoredFile.syncDirectory(directory.getPath());
-    } catch (IOException ignored) {
-      // A failing disk must still be readable.
     }
     TensorFile file = TensorFile.parseBody(content.body());
     double excess = Double.parseDouble(file.getMetadata("excess"));
@@ -40,11 +34,7 @@ record DeploymentStore(StateDirectory directory) {
   /** Deploys the initial model, which needs no disk space. */
   void deleteDeployment() {
     getFile().deleteFile();
-    try {
-      StoredFile.syncDirectory(directory.getPath());
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
+    directory.syncVisibleEntries();
   }
 
   private StoredFile getFile() {

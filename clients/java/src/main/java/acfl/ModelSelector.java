@@ -65,8 +65,10 @@ public final class ModelSelector implements Closeable {
       State stored = store.loadState();
       // The edges of a CDN lag, so an older manifest is no error.
       boolean isOlder = stored != null && manifest.sequence < stored.manifest().sequence;
+      if (stored != null && !isOlder && stored.isWithdrawnBy(manifest)) {
+        store.deleteIncumbent(stored);
+      }
       var selection = new Selection(isOlder ? stored.manifest() : manifest, stored, store::getBody);
-      // A withdrawal must outlast a failed download.
       store.saveState(selection.state);
       return isOlder ? selection.getStoredModel() : selection.selectModel(lossFunction);
     } catch (UncheckedIOException storageFailure) {
@@ -143,7 +145,8 @@ public final class ModelSelector implements Closeable {
       boolean isValid =
           stored != null
               && stored.manifest().task.id().equals(manifest.task.id())
-              && (incumbent == null || (!manifest.isWithdrawn(incumbent.entry()) && store.findBody(incumbent.model()) != null));
+              && !stored.isWithdrawnBy(manifest)
+              && (incumbent == null || store.findBody(incumbent.model()) != null);
       state = isValid ? new State(manifest, incumbent, stored.excess(), stored.triedDigests()) : State.createInitial(manifest);
     }
 

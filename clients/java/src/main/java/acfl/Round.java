@@ -82,11 +82,16 @@ final class Round {
     if (answer != null) {
       return null;
     }
-    String incumbentEntry = incumbent == null ? "" : incumbent.entry();
     try {
-      AskReply reply = client.sendAsk(incumbentEntry);
+      AskReply reply = client.sendAsk(getIncumbentEntry());
       answer = reply.answer();
-      if (reply.isDeferred() && !isRefreshRequired(reply)) {
+      boolean needsModel = !reply.isDeferred() || isRefreshRequired(reply);
+      // The round can end or fail before a check-in repeats the withdrawal.
+      if (reply.isIncumbentWithdrawn()) {
+        incumbent = null;
+        deployments.deleteDeployment();
+      }
+      if (!needsModel) {
         return null;
       }
       metricsTicket = reply.metricsTicket();
@@ -100,7 +105,7 @@ final class Round {
           mayHaveData && (!Double.isNaN(learner.computeLoss(reference.model)) || isEvaluator);
       learner.setStep("download");
       return client.checkIn(
-          signature, isEvaluator ? learner::evaluateModel : null, isDeciding, incumbentEntry);
+          signature, isEvaluator ? learner::evaluateModel : null, isDeciding, getIncumbentEntry());
     } catch (RefusedException refusal) {
       answer = Answer.convertRefusal(refusal, answer == null ? 0 : answer.group());
       if (answer == null) {
@@ -119,6 +124,10 @@ final class Round {
         || reply.isIncumbentWithdrawn()
         || (reply.isEvaluationRequested()
             && !Double.isNaN(learner.evaluateModel(client.getReference().model)));
+  }
+
+  private String getIncumbentEntry() {
+    return incumbent == null ? "" : incumbent.entry();
   }
 
   private Model getDeployedModel() throws IOException {
@@ -142,9 +151,8 @@ final class Round {
     if (answer.deferral().isPresent()) {
       assignment.answer = answer;
     }
-    if (assignment.headers.isIncumbentWithdrawn() && incumbent != null) {
+    if (assignment.headers.isIncumbentWithdrawn()) {
       incumbent = null;
-      deployments.deleteDeployment();
     }
     if (isEvaluator) {
       recordLoss(ModelSource.SERVED, learner.evaluateModel(assignment.model));

@@ -27,11 +27,16 @@ record SelectionStore(StateDirectory directory, Sender sender) {
     static State createInitial(Manifest manifest) {
       return new State(manifest, null, 1, Collections.emptyList());
     }
+
+    boolean isWithdrawnBy(Manifest next) throws InvalidDataException {
+      return incumbent != null && manifest.task.id().equals(next.task.id()) && next.isWithdrawn(incumbent.entry());
+    }
   }
 
   /** Returns null if the file is absent or damaged. */
   State loadState() throws IOException {
     StoredFile.Content content = directory.getFile(STATE_FILE).readCachedContent();
+    directory.syncVisibleEntries();
     if (content == null) {
       return null;
     }
@@ -61,6 +66,14 @@ record SelectionStore(StateDirectory directory, Sender sender) {
     StoredFile.Content stored = file.readCachedContent();
     if (stored == null || !stored.body().equals(ByteBuffer.wrap(body))) {
       file.writeContent("", body);
+    }
+  }
+
+  /** Needs no disk space, unlike saveState. A state without its incumbent's file has the initial model. */
+  void deleteIncumbent(State state) {
+    if (!state.incumbent.model().equals(state.manifest.initial)) {
+      getFile(state.incumbent.model()).deleteFile();
+      directory.syncVisibleEntries();
     }
   }
 

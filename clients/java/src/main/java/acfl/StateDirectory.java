@@ -52,6 +52,14 @@ final class StateDirectory implements Closeable {
     return new StoredFile(path.resolve(name + ".acfl"));
   }
 
+  /**
+   * Makes the renames and deletions durable. A save can have failed, or its process ended, before
+   * its own sync, and a power failure must not undo what a device has read and deployed.
+   */
+  void syncVisibleEntries() {
+    trySyncDirectory(path);
+  }
+
   @Override
   public void close() throws IOException {
     if (isClosed) {
@@ -74,6 +82,18 @@ final class StateDirectory implements Closeable {
           directory,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       StoredFile.syncDirectory(directory.getParent());
+    } else if (directory.getParent() != null) {
+      // An earlier call can have ended before its sync.
+      trySyncDirectory(directory.getParent());
+    }
+  }
+
+  /** A failing disk must still be readable, and an application may not open every directory. */
+  private static void trySyncDirectory(Path directory) {
+    try {
+      StoredFile.syncDirectory(directory);
+    } catch (IOException error) {
+      Client.LOGGER.fine("cannot sync a directory: " + error);
     }
   }
 }
