@@ -5,12 +5,18 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/backupframe"
 )
+
+// ErrBackupInterrupted is wrapped by the error of a backup whose node or connection has failed. Another call can succeed.
+var ErrBackupInterrupted = errors.New("the backup was interrupted")
 
 // Backup streams a consistent backup to w, and verifies its checksums and its end. After an error, w holds an incomplete one.
 func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
@@ -32,12 +38,23 @@ func (a *Admin) RecordVerifiedBackup(ctx context.Context, verified api.VerifiedB
 }
 
 func (a *Admin) streamBackup(ctx context.Context, r request, body io.Reader, w io.Writer) error {
+	output := &errorRecordingWriter{writer: w}
+	r.affinity = new(atomic.Pointer[endpoint])
 	r.readReply = func(reply *http.Response) error {
-		output := &errorRecordingWriter{writer: w}
 		err := backupframe.VerifyStream(io.TeeReader(reply.Body, output))
 		return cmp.Or(output.err, err)
 	}
-	return a.sender.sendOnce(ctx, r, body)
+	err := a.sender.sendOnce(ctx, r, body)
+	if err == nil || output.err != nil || ctx.Err() != nil {
+		return err
+	}
+	failure := classifyFailure(err)
+	_, isProblem := errors.AsType[*api.Problem](err)
+	// Any other node would repeat the problem of one that is ready, such as a stalled epoch.
+	if failure.isPermanent || failure.isMisconfigured || isProblem && a.sender.pool.isReady(r.affinity.Load()) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrBackupInterrupted, err)
 }
 
 // errorRecordingWriter keeps the first error of writer, which io.TeeReader reports as a read error.

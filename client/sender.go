@@ -197,6 +197,9 @@ func (s *sender) sendOnce(ctx context.Context, r request, body io.Reader) error 
 		s.pool.releaseEndpoint(node, false, 0)
 		node = s.pool.acquireEndpoint(nil)
 	}
+	if r.affinity != nil {
+		r.affinity.Store(node)
+	}
 	err := s.sendUntilSilent(ctx, node, r, body)
 	var downTime time.Duration
 	if HasCode(err, api.CodeUnavailable) {

@@ -23,6 +23,9 @@ import (
 const destinationHelp = "DESTINATION is a directory, or s3://BUCKET/PREFIX with $" + objectstore.EndpointVariable +
 	", $" + objectstore.AccessKeyVariable + " and $" + objectstore.SecretKeyVariable + "."
 
+// maxBackupRunCount bounds the runs for one backup to a destination. Each failure of its node takes one.
+const maxBackupRunCount = 5
+
 // backupResult has either File and ByteCount, or Backups.
 type backupResult struct {
 	File      string       `json:"file,omitempty"`
@@ -50,7 +53,8 @@ func newBackupCommand() *cobra.Command {
 		Short: "Write an online backup of one task, or of all",
 		Long: "Write a backup that holds every update acknowledged before the call, read it back and verify it.\n" +
 			"FILE is replaced only by a complete backup. If FILE is -, the backup goes to standard output and the result to standard error.\n" +
-			destinationHelp + "\nIt keeps several backups of each task, and receives only the chunks that it lacks.",
+			destinationHelp + "\nIt keeps several backups of each task, and receives only the chunks that it lacks.\n" +
+			"If the node that serves it fails, the backup continues through another endpoint.",
 	}, flags.writeBackups, printBackupResult)
 	command.Args = requireFileOrFlag("to", "keep", "all-tasks")
 	command.Flags().StringVar(&flags.destination, "to", "", "add the backup to `DESTINATION`")
@@ -139,7 +143,7 @@ func (f *backupFlags) writeBackups(call operatorCall) (result backupResult, _ er
 	var failures []error
 	for _, name := range names {
 		err := call.useTask(name, func(admin *client.Admin) error {
-			kept, err := f.addBackup(call.ctx, admin, repository.Repository{Store: store, Task: name})
+			kept, err := f.addBackup(call, admin, repository.Repository{Store: store, Task: name})
 			result.Backups = append(result.Backups, kept)
 			return err
 		})
@@ -150,11 +154,29 @@ func (f *backupFlags) writeBackups(call operatorCall) (result backupResult, _ er
 	return result, errors.Join(failures...)
 }
 
-func (f *backupFlags) addBackup(ctx context.Context, admin *client.Admin, backups repository.Repository) (kept keptBackup, err error) {
-	kept.Result, err = backups.WriteBackup(ctx, func(ctx context.Context, knownDigests blob.Manifest, output io.Writer) error {
-		return admin.BackupIncrementally(ctx, knownDigests, output)
-	})
-	if err != nil {
+// writeWithFailover follows an interrupted run with another, which a ready node serves and which reuses the stored chunks.
+func writeWithFailover(call operatorCall, admin *client.Admin, backups repository.Repository) (repository.Result, error) {
+	var writtenByteCount int64
+	for runCount := 1; ; runCount++ {
+		result, err := backups.WriteBackup(call.ctx, func(ctx context.Context, knownDigests blob.Manifest, output io.Writer) error {
+			return admin.BackupIncrementally(ctx, knownDigests, output)
+		})
+		result.WrittenByteCount += writtenByteCount
+		if !errors.Is(err, client.ErrBackupInterrupted) || runCount == maxBackupRunCount {
+			return result, err
+		}
+		// This request is repeated until an election has ended.
+		if _, listErr := call.listTasks(); listErr != nil {
+			return result, errors.Join(err, listErr)
+		}
+		fmt.Fprintf(call.command.ErrOrStderr(), "Continuing the backup of task %s after: %v\n", backups.Task, err)
+		writtenByteCount = result.WrittenByteCount
+	}
+}
+
+func (f *backupFlags) addBackup(call operatorCall, admin *client.Admin, backups repository.Repository) (kept keptBackup, err error) {
+	ctx := call.ctx
+	if kept.Result, err = writeWithFailover(call, admin, backups); err != nil {
 		return kept, err
 	}
 	kept.DeletedIDs, err = backups.Prune(ctx, f.keepCount)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -35,8 +36,8 @@ type acceptedUpdate struct {
 }
 
 func (m *backupModel) acceptUpdate(t *rapid.T) {
-	client := rapid.SampledFrom(backupClients).Draw(t, "client")
-	accept := m.buildAccept(client, uint64(len(m.log)), fmt.Sprint(len(m.log)), rapid.Uint64Range(1, 3).Draw(t, "group"))
+	client, seeds := rapid.SampledFrom(backupClients).Draw(t, "client"), m.GetView().Catalog.Seeds
+	accept := m.buildAccept(client, uint64(len(m.log)), fmt.Sprint(len(m.log)), rapid.SampledFrom(seeds).Draw(t, "group").Id)
 	accept.Observation = require.Value(m.GetView().ObserveClient(m.store, []byte(client)))
 	if verdict := m.applyAccept(accept); verdict.Decision == Accepted {
 		m.updates = append(m.updates, &acceptedUpdate{Update: accept.Update, receipt: verdict.Client})
@@ -50,7 +51,8 @@ func (m *backupModel) advanceEpoch(t *rapid.T) {
 		// The period of grouping.Activity ends in some epochs.
 		seal.GetSeal().ElapsedMilliseconds = rapid.Uint64Range(0, 1).Draw(t, "months") * 30 * 24 * 3600 * 1000
 		for _, seed := range view.Catalog.Seeds {
-			if rapid.Bool().Draw(t, "is held") {
+			// The leader steps a few groups in each epoch of a flush, in the order of their wait.
+			if seed.FirstHeldEpoch == 0 || seed.FirstHeldEpoch > view.Control.FirstHeldEpoch || rapid.Bool().Draw(t, "is held") {
 				seal.GetSeal().HeldGroups = append(seal.GetSeal().HeldGroups, seed.Id)
 			}
 		}
@@ -61,7 +63,11 @@ func (m *backupModel) advanceEpoch(t *rapid.T) {
 		}
 		return
 	}
-	advanceRandomEpoch(t, m.harness)
+	if len(view.Catalog.Seeds) < 4 || rapid.Bool().Draw(t, "has an event") {
+		advanceRandomEpoch(t, m.harness)
+	} else {
+		m.expectApplied(wrapPublish(m.buildPublish()))
+	}
 	isStored := map[string]bool{}
 	require.NoError(t, ScanUnpublishedUpdates(m.store, func(_ uint64, update *ledgerpb.Update) { isStored[string(update.Attempt)] = true }))
 	for _, update := range m.updates {
@@ -120,7 +126,7 @@ func TestBackupHasTheClientRecordsOfExactlyItsUpdates(t *testing.T) {
 		m := &backupModel{harness: newHarness(t), minCounts: map[uint32]int{}, erasedCounts: map[string]uint64{}}
 		changeClient := func(t *rapid.T) {
 			actions := []ledgerpb.ChangeClient_Action{
-				ledgerpb.ChangeClient_ACTION_UNBLOCK, ledgerpb.ChangeClient_ACTION_ERASE, ledgerpb.ChangeClient_ACTION_BLOCK,
+				ledgerpb.ChangeClient_ACTION_BLOCK, ledgerpb.ChangeClient_ACTION_UNBLOCK, ledgerpb.ChangeClient_ACTION_UNBLOCK, ledgerpb.ChangeClient_ACTION_ERASE,
 			}
 			client, action := rapid.SampledFrom(backupClients).Draw(t, "client"), rapid.SampledFrom(actions).Draw(t, "action")
 			m.expectApplied(wrapClientChange(fmt.Sprint(len(m.log)), client, action))
@@ -136,10 +142,11 @@ func TestBackupHasTheClientRecordsOfExactlyItsUpdates(t *testing.T) {
 			m.expectApplied(&ledgerpb.Command{Kind: &ledgerpb.Command_AddRetention{AddRetention: retention}})
 		}
 		reload := func(t *rapid.T) { require.NoError(t, m.Load(m.store)) }
-		// An omitted update needs several epochs with updates, which the short runs of t.Repeat rarely have.
-		actions := slices.Concat(slices.Repeat([]func(*rapid.T){m.acceptUpdate, m.advanceEpoch}, 4), []func(*rapid.T){beginBackup, changeClient, reload})
+		// An omitted update needs several epochs with updates, which the short, skewed runs of t.Repeat rarely have.
+		actions := slices.Concat(slices.Repeat([]func(*rapid.T){m.acceptUpdate, m.advanceEpoch}, 4), []func(*rapid.T){beginBackup, changeClient, changeClient, reload})
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		for range 150 {
-			rapid.SampledFrom(actions).Draw(t, "action")(t)
+			actions[random.IntN(len(actions))](t)
 		}
 	})
 }

@@ -49,6 +49,7 @@ type writer struct {
 }
 
 // WriteBackup adds a backup, which is complete only once each of its objects has been read from the store and verified.
+// If source fails, the result has only WrittenByteCount, and the next run reuses the chunks.
 func (r Repository) WriteBackup(ctx context.Context, source Source) (Result, error) {
 	w := &writer{Repository: r, reusable: map[blob.Digest]objectName{}, intactBytes: map[blob.Digest]int64{}, isListed: map[blob.Digest]bool{}}
 	chunks, err := w.startRun(ctx)
@@ -61,7 +62,7 @@ func (r Repository) WriteBackup(ctx context.Context, source Source) (Result, err
 	}
 	w.manifest.Time = time.Now()
 	if err := w.copyBackup(ctx, source, knownDigests); err != nil {
-		return Result{}, err
+		return Result{WrittenByteCount: w.writtenByteCount.Load()}, err
 	}
 	if err := w.writeManifest(ctx, w.manifest.ID+manifestSuffix, w.manifest); err != nil {
 		return Result{}, err
