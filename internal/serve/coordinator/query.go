@@ -14,6 +14,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
+	"github.com/acfl/acfl/internal/serve/coordinator/description"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
@@ -122,17 +123,12 @@ func isEventOfGroup(view *ledger.View, record *ledgerpb.Event, group uint64) boo
 		return view.WasLive(group, record.Sequence)
 	}
 	// A replacement changes every live group.
-	if isReplacement(record) && view.WasLive(group, record.Sequence) {
+	if description.IsReplacement(api.EventType(record.Type), record.Evidence) && view.WasLive(group, record.Sequence) {
 		return true
 	}
 	return slices.ContainsFunc(ledger.ExpandEvent(record), func(part *ledgerpb.Event) bool {
 		return slices.Contains(listEventGroups(part), group) || ledger.FindRestoredGroup(part) == group
 	})
-}
-
-func isReplacement(record *ledgerpb.Event) bool {
-	var evidence eventEvidence
-	return record.Type == string(api.EventRestore) && json.Unmarshal(record.Evidence, &evidence) == nil && evidence.ReplacedVersion != nil
 }
 
 func listEventGroups(record *ledgerpb.Event) []uint64 {
@@ -152,7 +148,7 @@ func convertEvent(view *ledger.View, record *ledgerpb.Event) api.Event {
 	for _, group := range listEventGroups(record) {
 		event.Labels = append(event.Labels, getLabel(group))
 	}
-	event.Description = describeEvent(event, getLabel)
+	event.Description = description.DescribeEvent(event, getLabel)
 	for _, part := range record.Parts {
 		event.Parts = append(event.Parts, convertEvent(view, part))
 	}

@@ -1,4 +1,4 @@
-package coordinator
+package description
 
 import (
 	"strings"
@@ -11,7 +11,7 @@ func expectDescription(t *testing.T, source string, eventType api.EventType, evi
 	t.Helper()
 	labels := map[uint64]api.GroupLabel{1: {ID: 1, Name: "Scots"}, 2: {ID: 2}, 3: {ID: 3, ShortID: "r1.4"}}
 	event := api.Event{Type: eventType, Source: source, Group: 1, Successor: 2, Child: 3, Evidence: []byte(evidence)}
-	if actual := describeEvent(event, func(group uint64) api.GroupLabel { return labels[group] }); actual != expected {
+	if actual := DescribeEvent(event, func(group uint64) api.GroupLabel { return labels[group] }); actual != expected {
 		t.Errorf("%s with evidence %s is described as\n%s\nexpected\n%s", eventType, evidence, actual, expected)
 	}
 }
