@@ -10,6 +10,25 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 )
 
+const maxFlushAdvance = 365 * 24 * time.Hour
+
+// Flush returns once every update accepted before the call is published.
+func (c *Coordinator) Flush(ctx context.Context, request api.FlushRequest) (api.FlushReply, error) {
+	if request.AdvanceSeconds < 0 || request.AdvanceSeconds > maxFlushAdvance.Seconds() {
+		return api.FlushReply{}, api.NewProblem(api.CodeInvalidRequest, "advance_s is %g, expected 0 to %.0f", request.AdvanceSeconds, maxFlushAdvance.Seconds())
+	}
+	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
+	defer cancel()
+	if _, err := c.readTaskView(ctx); err != nil {
+		return api.FlushReply{}, err
+	}
+	view, err := c.flushEpoch(ctx, time.Duration(request.AdvanceSeconds*float64(time.Second)))
+	if err != nil {
+		return api.FlushReply{}, err
+	}
+	return api.FlushReply{Version: view.Catalog.Version}, nil
+}
+
 // flushEpoch publishes the open epoch, and adds elapsed to the task time. Before elapsed ends a private window,
 // it publishes epochs until the previous window is released. It refuses the request if one of them releases no sum.
 func (c *Coordinator) flushEpoch(ctx context.Context, elapsed time.Duration) (*ledger.View, error) {

@@ -2,16 +2,13 @@ package coordinator
 
 import (
 	"context"
-	"crypto/sha256"
+	"encoding/json"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/engine"
@@ -24,9 +21,6 @@ import (
 
 // minReplicatedBytesPerSecond extends the timeout for a large task, which this node sends to every voter.
 const minReplicatedBytesPerSecond = 2 << 20
-
-// referencePollInterval is the time between two checks of whether the catalog has decoded the task.
-const referencePollInterval = time.Second
 
 // GetTask describes the coordinator's task.
 func (c *Coordinator) GetTask(ctx context.Context) (api.Task, error) {
@@ -51,63 +45,6 @@ func (c *Coordinator) GetTask(ctx context.Context) (api.Task, error) {
 		Format:          state.Task.Format,
 		Graph:           state.Task.GraphFile,
 	}, nil
-}
-
-// GetReference returns the reference model's trainable tensors, with the buckets and weights of the signature.
-// They never change, but the task's name can pass to another task, so the read is linearizable.
-func (c *Coordinator) GetReference(ctx context.Context, form api.ReferenceForm) (api.Model, error) {
-	state, err := c.readState(ctx)
-	if err != nil {
-		return api.Model{}, err
-	}
-	return c.cacheReference(state.Task, form), nil
-}
-
-// prepareReference encodes the form that the client libraries request, since that can exceed a proxy's read timeout.
-func (c *Coordinator) prepareReference(ctx context.Context) {
-	for syncutil.Sleep(ctx, referencePollInterval) {
-		if state := c.Catalog.GetLoaded(); state != nil {
-			// The encoding cannot be canceled, and must not delay a shutdown.
-			go c.cacheReference(state.Task, api.ReferenceCompressed)
-			return
-		}
-	}
-}
-
-func (c *Coordinator) cacheReference(definition *task.Task, form api.ReferenceForm) api.Model {
-	getReference, _ := c.references.LoadOrStore(form, sync.OnceValue(func() api.Model {
-		body, name := definition.EncodeReference(form), definition.ID
-		if form != api.ReferencePlain {
-			name += "-" + string(form)
-		}
-		if form == api.ReferenceCompressed {
-			// Another release of the compressor can write other bytes, to which a range must not be appended.
-			name += fmt.Sprintf("-%.8x", sha256.Sum256(body))
-		}
-		return api.Model{ETag: `"` + name + `"`, Body: body}
-	}))
-	return getReference.(func() api.Model)()
-}
-
-// GetGraph returns the task's gradient graph.
-func (c *Coordinator) GetGraph(ctx context.Context) (api.Model, error) {
-	state, err := c.readState(ctx)
-	if err != nil {
-		return api.Model{}, err
-	}
-	if state.Task.GraphFile == nil {
-		return api.Model{}, api.NewProblem(api.CodeNotFound, "task %q has no graph; create it with acfl task create --graph", c.TaskName)
-	}
-	return api.Model{ETag: `"` + state.Task.ID + `+graph"`, Body: state.Task.Graph}, nil
-}
-
-// AddFrozenTensors is task.Task.AddFrozenTensors for the coordinator's task.
-func (c *Coordinator) AddFrozenTensors(ctx context.Context, body []byte) ([][]byte, error) {
-	state, err := c.getLocalState(ctx, 0)
-	if err != nil {
-		return nil, err
-	}
-	return state.Task.AddFrozenTensors(body)
 }
 
 // CreateTask creates the task that body defines, unless the cluster already has that one.
@@ -213,4 +150,23 @@ func (c *Coordinator) commitCreateTask(ctx context.Context, attempt creationAtte
 	}
 	_, err := c.Ledger.ProposeInMembership(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: create}}, membershipIndex)
 	return err
+}
+
+// GetSettings returns the task's settings.
+func (c *Coordinator) GetSettings(ctx context.Context) (api.Settings, error) {
+	state, err := c.readState(ctx)
+	if err != nil {
+		return api.Settings{}, err
+	}
+	groupingSettings, err := json.Marshal(state.Settings.Grouping)
+	eligibility := []string{}
+	for _, comparison := range state.Settings.Eligibility {
+		eligibility = append(eligibility, comparison.String())
+	}
+	return api.Settings{
+		Pacing: state.Settings.Pacing, Eligibility: eligibility, Metrics: append([]api.MetricDefinition{}, state.Settings.Metrics...),
+		TrafficShare: state.Settings.GetTrafficShare(), TrafficOffset: state.Settings.TrafficOffset,
+		ClientConfig: state.Settings.ClientConfig, ReviewerPaused: state.Settings.ReviewerPaused, Grouping: groupingSettings,
+		Quota: state.Settings.Quota, Ended: state.Settings.Ended, Audit: state.Settings.Audit,
+	}, err
 }

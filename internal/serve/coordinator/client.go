@@ -1,0 +1,114 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/learn/pacing"
+)
+
+// GetClientStatus describes any client, also one that has no record.
+func (c *Coordinator) GetClientStatus(ctx context.Context, clientID string) (status api.ClientStatus, _ error) {
+	state, err := c.readState(ctx)
+	if err != nil {
+		return status, err
+	}
+	record, err := state.View.ReadClient(c.Ledger.Replica, computeClientKey(clientID))
+	if err != nil {
+		return status, err
+	}
+	err = c.checkBlock(clientID, record)
+	if _, status.Blocked = errors.AsType[*api.Problem](err); err != nil && !status.Blocked {
+		return status, err
+	}
+	if record.Sequence != 0 {
+		status.Receipt = new(buildReceipt(state.View, record))
+	}
+	client := newPacingClient(c.Ledger.GetView(), clientID, record)
+	task := pacing.Task{
+		Pacing: state.Settings.Pacing, IsPrivate: state.Privacy != nil, Capacity: pacing.Capacity{UpdatesPerSecond: math.Inf(1)},
+	}
+	if group := state.View.ResolveGroup(record.Group); group != nil {
+		status.Group, status.ReceiptAgeSeconds = new(state.View.GetLabel(group.Id)), uint64(client.SecondsSinceUpdate)
+		task.Group = state.Router.GetPacingGroup(group.Id)
+	}
+	// An unused Pacer has no backlog and a Draw of 0 adds no delay, so this is the earliest invitation.
+	client.Stage, client.IsEligible = pacing.StageAsk, true
+	deferral := new(pacing.Pacer).DecideCheckIn(task, client, 0)
+	status.Deferral, status.NextUploadSeconds = deferral.Reason, uint64(math.Ceil(deferral.Seconds))
+	return status, nil
+}
+
+// erasureEpochDuration keeps a batch of erasures from shortening the epochs: an upload fails if it outlasts two of them.
+const erasureEpochDuration = requestTimeout / 2
+
+// SetClientBlocked makes the task refuse, or again serve, a client's check-ins and uploads.
+func (c *Coordinator) SetClientBlocked(ctx context.Context, clientID string, blocked bool) error {
+	action := ledgerpb.ChangeClient_ACTION_UNBLOCK
+	if blocked {
+		action = ledgerpb.ChangeClient_ACTION_BLOCK
+	}
+	return c.changeClient(ctx, computeClientKey(clientID), action)
+}
+
+// EraseClient removes all that the task holds of a client, except what deduplication needs.
+func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
+	if view, err := c.readView(ctx); err != nil || !view.HasTask() {
+		return err
+	}
+	if err := c.changeClient(ctx, computeClientKey(clientID), ledgerpb.ChangeClient_ACTION_ERASE); err != nil {
+		return err
+	}
+	c.Spool.DiscardClient(ctx, clientID)
+	// The first epoch removes the client from the groups and the reviewer. After the second, its payloads are garbage.
+	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
+	defer cancel()
+	for range 1 + ledger.StampWindow {
+		if _, err := c.Ledger.PublishOpenEpoch(ctx, erasureEpochDuration); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Coordinator) changeClient(ctx context.Context, clientKey []byte, action ledgerpb.ChangeClient_Action) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Transport.ScaleTimeout(requestTimeout))
+	defer cancel()
+	if _, err := c.readView(ctx); err != nil {
+		return err
+	}
+	change := &ledgerpb.ChangeClient{OperationId: generateID(), Client: clientKey, Action: action}
+	if action != ledgerpb.ChangeClient_ACTION_ERASE {
+		change.UnixMilliseconds = c.Now().UnixMilli()
+	}
+	_, err := c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ChangeClient{ChangeClient: change}})
+	return err
+}
+
+// checkLocalBlock is checkBlock for the client's record on this node.
+func (c *Coordinator) checkLocalBlock(clientID string) error {
+	client, err := c.Ledger.GetView().ReadClient(c.Ledger.Replica, computeClientKey(clientID))
+	if err != nil {
+		return err
+	}
+	return c.checkBlock(clientID, client)
+}
+
+// checkBlock refuses a blocked client. Only the default task records a block from before this task was created or restored.
+func (c *Coordinator) checkBlock(clientID string, client *ledgerpb.Client) (err error) {
+	if !client.Blocked && c.TaskName != api.DefaultTaskName {
+		client, err = c.DefaultLedger.GetView().ReadClient(c.DefaultLedger.Replica, computeClientKey(clientID))
+	}
+	if client.Blocked {
+		return newBlockedProblem()
+	}
+	return err
+}
+
+func newBlockedProblem() error {
+	return api.NewProblem(api.CodeClientBlocked, "an operator blocked this client")
+}
