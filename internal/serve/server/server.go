@@ -1,5 +1,20 @@
 // Package server is the HTTP interface of a node: routing, authentication, admission and problem documents.
 // It holds no replicated state. api/openapi.yaml describes the endpoints.
+//
+// A request passes these layers, in this order:
+//
+//  1. handshake_queue.go starts a TLS handshake only while the processors are not saturated.
+//  2. metered_connection.go lies between TLS and net/http. Until a request on the connection has authenticated, it
+//     reserves the memory that net/http will hold for the input (memory_estimate.go) from one shared budget
+//     (anonymous_budget.go). A limit on connections would not do: one HTTP/2 connection can hold 250 streams of headers.
+//     It also replaces the refusals that net/http writes without a handler (protocol_refusal.go).
+//  3. connections.go bounds the open connections, and anonymous.go the replies that callers without a token leave unread.
+//  4. routes.go selects the task and the route. pipeline.go sheds load, authorizes the caller (authorization.go)
+//     and applies its limits (clientlimit.go).
+//  5. The route's handler reads the body (body.go) and calls the Coordinator. It returns an error instead of writing one.
+//  6. refusal.go turns that error into a problem document, and request_log.go logs it.
+//
+// A new endpoint needs a row in routes.go, a handler, and an entry in api/openapi.yaml.
 package server
 
 import (
