@@ -26,6 +26,12 @@ func TestGraphAndExternalTensorsSurviveNodeLossRestoreAndExport(t *testing.T) {
 	create := []any{"task", "create", modelFile, "--frozen", "mask", "--signature-size", testSignatureSize}
 	c.requireFailure("the graph is not an ONNX file", append(create, "--graph", modelFile)...)
 	c.requireFailure("the model differs from", append(create, "--external", writeTestFile(t, getPath("other"), otherBase))...)
+	unrelatedFile := writeTestFile(t, getPath("unrelated"), encodeTensors(testTensor{"model.base", base.values}))
+	c.requireFailure("the model has no tensor with a name of", append(create, "--external", unrelatedFile)...)
+	c.requireFailure(`tensor.model.base`, append(create, "--external", unrelatedFile, "--graph", graphFile)...)
+	adapterFile := writeTestFile(t, getPath("adapter"), encodeTensors(newWeight(0), newBias(0), mask))
+	c.requireOutput(`"base" F32 [3] false`,
+		"task", "create", adapterFile, "--task", "adapter", "--frozen", "mask", "--external", baseFile, "--graph", graphFile)
 	c.taskID = queryCluster[api.Task](c, append(create, "--external", baseFile, "--graph", graphFile)...).TaskID
 	device, receipt := c.contributeUpdate(0, "alice")
 	c.requireCode(c.sendRequest(0, device.token, "GET /v1/task/frozen", nil), api.CodeInvalidRequest)

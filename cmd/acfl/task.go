@@ -65,7 +65,7 @@ acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" 
 			return created, err
 		}
 		if flags.Changed("external") {
-			if options.External, err = extractExternalTensors(file, *basePath); err != nil {
+			if options.External, err = extractExternalTensors(file, *basePath, flags.Changed("graph")); err != nil {
 				return created, fmt.Errorf("--external: %w", err)
 			}
 		}
@@ -156,10 +156,15 @@ func printTaskList(output io.Writer, list api.TaskList) {
 }
 
 // extractExternalTensors describes the tensors of the checkpoint at basePath, and removes their copies from model.
-func extractExternalTensors(model *tensor.File, basePath string) (map[string]api.ExternalTensor, error) {
+func extractExternalTensors(model *tensor.File, basePath string, addsGraph bool) (map[string]api.ExternalTensor, error) {
 	base, err := task.ReadCheckpoint(basePath)
 	if err != nil {
 		return nil, err
+	}
+	// With an unrelated checkpoint, the real base would stay trainable. A node compares a graph's inputs with the tensors.
+	if _, hasGraph := model.FindTensor(api.GraphTensor); !hasGraph && !addsGraph && !hasTensorOfBase(model, base) {
+		return nil, fmt.Errorf("the model has no tensor with a name of %s; "+
+			"pass its own base, or add --graph if the model's file holds only adapters", basePath)
 	}
 	descriptions := map[string]api.ExternalTensor{}
 	for _, source := range base.Tensors {
@@ -179,6 +184,16 @@ func extractExternalTensors(model *tensor.File, basePath string) (map[string]api
 		model.Metadata = metadata
 	}
 	return descriptions, nil
+}
+
+// hasTensorOfBase reports whether model stores or describes a tensor with a name of base.
+func hasTensorOfBase(model, base *tensor.File) bool {
+	var options api.TaskOptions
+	_ = json.Unmarshal([]byte(model.Metadata[api.MetadataTaskOptions]), &options) // overrideTaskOptions reports its errors.
+	return slices.ContainsFunc(base.Tensors, func(t tensor.Tensor) bool {
+		_, isStored := model.FindTensor(t.Name)
+		return isStored || options.External[t.Name].SHA256 != ""
+	})
 }
 
 func replaceGraph(model *tensor.File, graphPath string) error {
