@@ -7,7 +7,8 @@ dependencies:
   - numpy=2
   - httpx=0.28
   - pytorch-cpu=2.10
-  - onnxscript=0.5
+  - onnx-ir=0.1.12
+  - onnxscript=0.5.6
   - onnxruntime=1.24=*_cpu
   - safetensors=0.8
   - pytest=9

@@ -29,8 +29,9 @@ assert "onnxruntime" in sys.modules and "torch" not in sys.modules
 @pytest.fixture(scope="module")
 def directory(tmp_path_factory):
     path = tmp_path_factory.mktemp("example")
-    torch.manual_seed(0)
-    EXPORT["write_files"](path)
+    command = [sys.executable, EXAMPLES / "export_graph.py", path]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (result.returncode, result.stdout, result.stderr) == (0, "", "")
     return path
 
 

@@ -1,8 +1,11 @@
 """A GraphLearner on an exported graph computes what TorchLearner does on the module."""
 
+from importlib import metadata
+
 import numpy as np
 import pytest
 import torch
+from packaging.requirements import Requirement
 from torch import nn
 from torch.nn import functional
 
@@ -172,6 +175,17 @@ def test_export_names_the_versions_of_a_broken_exporter(monkeypatch, error_type)
     monkeypatch.setattr(torch.onnx, "export", raise_error)
     with pytest.raises(ImportError, match=r"PyTorch \d.* onnxscript \d.* onnx-ir \d"):
         export_graph(nn.Linear(2, 1), lambda module, batch: module(batch), torch.randn(3, 2))
+
+
+def test_export_extra_requires_the_tested_versions():
+    names = []
+    for requirement in map(Requirement, metadata.requires("acfl")):
+        if requirement.marker and requirement.marker.evaluate({"extra": "export"}):
+            names.append(requirement.name)
+            # conda-forge's onnxscript has the suffix ".dev".
+            version = metadata.version(requirement.name)
+            assert requirement.specifier.contains(version, prereleases=True), requirement
+    assert {"onnx-ir", "onnxscript", "torch"} <= set(names)
 
 
 def test_export_refuses_running_statistics():

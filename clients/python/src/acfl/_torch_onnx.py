@@ -1,8 +1,12 @@
 """Conversion of a function of named tensors, backward pass included, to an ONNX model."""
 
+import io
+import logging
 import re
 import traceback
-from collections.abc import Callable
+import warnings
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, redirect_stdout
 from typing import Any
 
 import onnx_ir as ir
@@ -56,9 +60,30 @@ def convert_function(function: Callable[[Tensors], Tensors], inputs: Tensors) ->
 
 
 def _convert_program(program: torch.export.ExportedProgram, **options: Any) -> ir.Model:
-    result: Any = torch.onnx.export(program, opset_version=_OPSET_VERSION, verbose=False, **options)
+    with _silence_exporter():
+        result: Any = torch.onnx.export(
+            program, opset_version=_OPSET_VERSION, verbose=False, **options
+        )
     model: ir.Model = result.model
     return model
+
+
+@contextmanager
+def _silence_exporter() -> Iterator[None]:
+    """Drop the exporter's messages about its own internals, on which no caller can act."""
+
+    def is_relevant(record: logging.LogRecord) -> bool:
+        return not record.getMessage().startswith("torchvision is not installed")
+
+    logger = logging.getLogger("torch.onnx._internal.exporter._registration")
+    logger.addFilter(is_relevant)
+    try:
+        # onnxscript prints the count of the rewrite rules that it has applied.
+        with warnings.catch_warnings(), redirect_stdout(io.StringIO()):
+            warnings.filterwarnings("ignore", ".*LeafSpec", FutureWarning)
+            yield
+    finally:
+        logger.removeFilter(is_relevant)
 
 
 def _check_exporter() -> None:
@@ -68,8 +93,8 @@ def _check_exporter() -> None:
     except Exception as error:
         raise ImportError(
             f"the ONNX exporter of PyTorch {torch.__version__} does not work with onnxscript "
-            f"{onnxscript.__version__} and onnx-ir {ir.__version__}; upgrade both packages, "
-            "or export with PyTorch 2.10"
+            f"{onnxscript.__version__} and onnx-ir {ir.__version__}; install acfl[export], "
+            "which requires the tested versions"
         ) from error
 
 
