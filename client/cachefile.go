@@ -87,7 +87,7 @@ func (c *Cluster) writeCacheFile(fileName, key string, body []byte) error {
 		return err
 	})
 	if err != nil {
-		return permanentError{fmt.Errorf("write to CacheDirectory: %w", err)}
+		return permanentError{fmt.Errorf("write a cache file: %w", err)}
 	}
 	return nil
 }

@@ -177,7 +177,7 @@ func (c *Cluster) ComputeSignature(meanGradient Parameters) ([]float32, error) {
 	for _, t := range schema.Tensors {
 		if sketch, isTrainable := c.sketches[t.Name]; isTrainable {
 			if err := sketch.addGradient(sums, meanGradient[t.Name]); err != nil {
-				return nil, fmt.Errorf("read the file %q of CacheDirectory: %w", referenceFileName, err)
+				return nil, fmt.Errorf("read the cache file %q: %w", referenceFileName, err)
 			}
 		}
 	}

@@ -40,7 +40,7 @@ func selectExternalTensors(supplied map[string]Tensor, schema []api.TensorSchema
 			}
 		}
 		if !isFound {
-			return nil, fmt.Errorf("external tensor %q is missing; pass the task's base model in ExternalTensors", expected.Name)
+			return nil, fmt.Errorf("external tensor %q is missing; pass the task's base model as the external tensors", expected.Name)
 		}
 		if err := task.VerifyExternal(source.withName(expected.Name), expected.GetExternal()); err != nil {
 			return nil, fmt.Errorf("%w; the app has another base model than the task", err)

@@ -204,7 +204,7 @@ func (s FileStore) lockState() (*flock.Flock, error) {
 	if isLocked, err := lock.TryLock(); err != nil {
 		return nil, err
 	} else if !isLocked {
-		return nil, fmt.Errorf("state file %s is in use by another Client, which must be closed first", s.Path)
+		return nil, fmt.Errorf("state file %s is in use by another client, which must be closed first", s.Path)
 	}
 	return lock, nil
 }

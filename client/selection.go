@@ -26,7 +26,7 @@ type SelectOptions struct {
 	StateDirectory string
 	// Locale is an optional language tag, such as "de-CH". It selects the candidates.
 	Locale string
-	// MaxCandidates bounds the groups of the locale whose models are downloaded and evaluated.
+	// MaxCandidates bounds the groups whose models are downloaded and evaluated. Those of the locale come first.
 	MaxCandidates int
 	// These are as in Options.
 	ExternalTensors map[string]Tensor
@@ -208,10 +208,10 @@ func (s *selector) decodeModel(body []byte, frozen map[string]Tensor) (*Model, e
 	return &Model{Parameters: parameters, Frozen: frozen, Shapes: listShapes(s.state.Tensors)}, nil
 }
 
-// listCandidates also returns the ID of the incumbent's group or its successor, which is the last candidate unless the locale has it.
+// listCandidates also returns the ID of the incumbent's group or its successor, which is the last candidate unless it is an earlier one.
 func (s *selector) listCandidates(manifest *api.Manifest) (candidates []*api.PublishedGroup, ownGroup uint64) {
 	ids := manifest.ListLocaleGroups(s.options.Locale)
-	ids = slices.Clone(ids[:min(len(ids), cmp.Or(s.options.MaxCandidates, DefaultMaxCandidates))])
+	ids = ids[:min(len(ids), cmp.Or(s.options.MaxCandidates, DefaultMaxCandidates))]
 	if incumbent := s.state.Incumbent; incumbent != nil {
 		if ownGroup = cmp.Or(manifest.Successors[incumbent.ID], incumbent.ID); !slices.Contains(ids, ownGroup) {
 			ids = append(ids, ownGroup)

@@ -131,7 +131,7 @@ func (s selectionStore) writeFile(name string, content []byte) error {
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("write to StateDirectory: %w", err)
+		return fmt.Errorf("write to the state directory: %w", err)
 	}
 	return nil
 }

@@ -53,7 +53,7 @@ func TestConnectReportsFailedFirstWriteOfReference(t *testing.T) {
 		require.NoError(h, os.Remove(path))
 		require.NoError(h, os.Mkdir(path+".tmp", 0o700))
 		_, err := Connect(h.Context(), h.options)
-		require.ErrorContains(h, err, "write to CacheDirectory")
+		require.ErrorContains(h, err, "write a cache file")
 	})
 }
 

@@ -72,7 +72,7 @@ func (c *Client) fillOutbox(sequence uint64, upload *PendingUpload) error {
 	next := c.state
 	switch {
 	case next.Pending != nil && (sequence != next.LastSequence || !bytes.Equal(upload.Body, next.Pending.Body)):
-		return fmt.Errorf("the outbox still holds upload %d: call Resume first", next.LastSequence)
+		return fmt.Errorf("the outbox still holds upload %d: resume it first", next.LastSequence)
 	case sequence < next.LastSequence:
 		return api.NewProblem(api.CodeSequenceSuperseded,
 			"the assignment has sequence %d, but this client has uploaded sequence %d", sequence, next.LastSequence)

@@ -115,7 +115,7 @@ typedef struct acfl_options {
   /* The frozen tensors that the app ships, which are checked against the task's digests before any training. Their data is
    * not copied: it must stay valid and unchanged until the client and its results are freed. */
   acfl_tensor_list external_tensors;
-  /* The number of the locale's groups whose models acfl_select_model tries. The default is 4. */
+  /* The number of groups whose models acfl_select_model tries, the locale's first. The default is 4. */
   uint32_t max_candidate_count;
   /* PEM certificates that replace the system's roots. */
   const char *root_certificates;

@@ -11,6 +11,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +26,17 @@ import (
 
 // driverTimeout ends a driver that never replies.
 const driverTimeout = 3 * time.Minute
+
+// goFieldPattern matches the options of the Go client, which have other names in the C library that wraps it.
+var goFieldPattern = func() *regexp.Regexp {
+	var names []string
+	for _, options := range []any{client.Options{}, client.ClientOptions{}, client.SelectOptions{}} {
+		for field := range reflect.TypeOf(options).Fields() {
+			names = append(names, field.Name)
+		}
+	}
+	return regexp.MustCompile(`(^|[ .])(` + strings.Join(names, "|") + `)\b`)
+}()
 
 // device is one installation of a client behind its own proxy. Its driver starts with the first command.
 type device struct {
@@ -148,6 +161,8 @@ func (d *device) requireError(command, expectedText string) {
 	d.sendCommand(command)
 	if reply := d.readReply(); !strings.HasPrefix(reply, "error") || !strings.Contains(reply, expectedText) {
 		d.t.Fatalf("the reply to %q is %q, expected an error with %q", command, reply, expectedText)
+	} else if strings.HasSuffix(d.t.Name(), "/c") && goFieldPattern.MatchString(reply) {
+		d.t.Fatalf("the reply to %q is %q, which names the Go field %s", command, reply, goFieldPattern.FindString(reply))
 	}
 }
 

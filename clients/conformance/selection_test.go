@@ -19,7 +19,7 @@ func init() {
 	for name, check := range map[string]func(*staticHost){
 		"candidates": checkCandidates, "device_rule": checkSelectionRule, "older_manifest": checkOlderManifest,
 		"withdrawal": checkWithdrawal, "no_data": checkSelectionWithoutData, "invalid_files": checkInvalidFiles,
-		"frozen_tensors": checkPublishedFrozenTensors,
+		"frozen_tensors": checkPublishedFrozenTensors, "other_language": checkOtherLanguage, "wrong_url": checkWrongURL,
 	} {
 		suites["constant_model"].scenarios["selection_"+name] = func(_ *testing.T, d *device) { check(startStaticHost(d)) }
 	}
@@ -115,10 +115,30 @@ func checkCandidates(h *staticHost) {
 	require.True(h.t, h.countDownloads(".safetensors") == 5, "the client has downloaded a file twice, or one of another locale")
 
 	// The successor of its own group is a candidate although the locale lacks it.
-	h.manifest.Locales, h.manifest.Successors[5] = map[string][]uint64{"de-ch": {2}, "de": {}}, 1
-	h.publishModels(5.5, 2)
-	h.requireSelection("6", "served 1 5.50 3")
+	h.manifest.Locales, h.manifest.Successors[5] = map[string][]uint64{"de-ch": {2}, "de": {}}, 6
+	h.publishModels(3, 2, 4, 5, 6, 5.5)
+	h.requireSelection("6", "served 6 5.50 3")
 	require.True(h.t, h.listAttempts(kindDownload)[0].Header.Get("Cache-Control") == "no-cache", "a cache may answer for the manifest")
+}
+
+// checkOtherLanguage requires that the first groups of other locales fill the slots that the locale leaves unused.
+func checkOtherLanguage(h *staticHost) {
+	h.manifest.Locales["de"] = []uint64{2, 5}
+	h.publishModels(1, 2, 3, 4, 0.5)
+	h.requireSelection("NaN", "served 2 2.00 1")
+	h.requireSelection("4", "served 3 3.00 5")
+}
+
+// checkWrongURL requires that a status that would not change fails at once, and names the URL.
+func checkWrongURL(h *staticHost) {
+	h.publishModels(1)
+	h.requireError(fmt.Sprintf("select %s/published/absent 1", h.URL), "/published/absent/manifest.json")
+	h.requireMaxAttemptCount(kindDownload, 1)
+	for _, status := range []int{http.StatusForbidden, http.StatusNotFound, http.StatusGone} {
+		h.injectPersistentFault(kindDownload, sendText(status, "<Error/>"))
+		h.requireError(h.formatCommand("1"), fmt.Sprint(status))
+		h.requireMaxAttemptCount(kindDownload, 1)
+	}
 }
 
 func checkSelectionRule(h *staticHost) {

@@ -14,6 +14,7 @@ import acfl.Tensor;
 import acfl.Update;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -105,7 +106,8 @@ final class Driver {
     private <T> T recordCall(String callback, T result) {
       callCounts.merge(callback, 1, Integer::sum);
       if (callback.equals(failure)) {
-        throw new IllegalStateException("injected");
+        // It must not count as a failure of the library's storage.
+        throw new UncheckedIOException(new IOException("injected"));
       }
       return result;
     }
@@ -164,7 +166,7 @@ final class Driver {
         boolean isMeasured = words[0].equals("measure");
         System.out.println(
             isMeasured ? measureRound(words, arguments) : runCommand(words, arguments[1]));
-      } catch (IOException | IllegalArgumentException | IllegalStateException error) {
+      } catch (IOException | IllegalArgumentException | IllegalStateException | UncheckedIOException error) {
         if (error instanceof RefusedException refusal && !refusal.getNextUploadDelay().isZero()) {
           System.out.println("deferred " + refusal.getNextUploadDelay().toSeconds());
         } else {

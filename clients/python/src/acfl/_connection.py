@@ -13,7 +13,7 @@ import httpx
 
 from acfl._endpoint import Endpoint
 from acfl._errors import UnavailableError
-from acfl._refusals import RetryableReplyError, convert_error_reply
+from acfl._refusals import RetryableReplyError, convert_error_reply, convert_static_reply
 from acfl._resumable import UploadProgress
 
 Result = TypeVar("Result")
@@ -45,6 +45,7 @@ class Connection:
         request_timeout: float,
         retry_timeout: float,
         task_prefix: str = "",
+        is_static_host: bool = False,
     ) -> None:
         if not endpoints:
             raise ValueError("endpoints is empty")
@@ -54,6 +55,7 @@ class Connection:
         random.SystemRandom().shuffle(self._endpoints)
         self.endpoint_count = len(endpoints)
         self._task_prefix = task_prefix
+        self._convert_error_reply = convert_static_reply if is_static_host else convert_error_reply
         self._endpoint_index = 0
         self._token = token
         self._retry_timeout = retry_timeout
@@ -112,7 +114,7 @@ class Connection:
                     if (content := _read_error_body(request, reply)) is not None:
                         if upload and upload.lower_offset(reply, content):
                             continue
-                        raise convert_error_reply(reply, content, body or b"")
+                        raise self._convert_error_reply(reply, content, body or b"")
                     if not is_streamed:
                         content = b"".join(read_chunks(reply, _MAX_BUFFERED_REPLY_BYTES))
                         reply = httpx.Response(

@@ -83,11 +83,11 @@ class Manifest:
         return self.successors.get(group, group)
 
     def list_candidates(self, locale: str, max_count: int, own_group: int | None) -> list[Group]:
-        """Return the first groups of the longest listed prefix of locale, and then own_group."""
+        """Return the first groups of locale's longest listed prefix and of "", then own_group."""
         key = locale.lower().replace("_", "-")
         while key not in self.locales:
             key = key.rpartition("-")[0]
-        candidates = self.locales[key][:max_count]
+        candidates = list(dict.fromkeys(self.locales[key] + self.locales[""]))[:max_count]
         if own_group in self.groups and self.groups[own_group] not in candidates:
             candidates.append(self.groups[own_group])
         return candidates

@@ -78,13 +78,15 @@ def select_model(
         evaluate_all_data: Returns a model's mean loss on the device's data, or None without data.
         locale: A language tag, such as "de-CH".
         external_tensors: The base model that the application ships, if the task needs one.
-        max_candidates: The number of the locale's groups to try, apart from the device's own.
+        max_candidates: The number of groups to try, the locale's first, apart from its own.
         ca_file: A PEM file of the certificates to trust. The default is the system's.
         retry_timeout: Seconds after which a request stops retrying and raises UnavailableError.
     """
     if max_candidates < 1:
         raise ValueError(f"max_candidates is {max_candidates}, expected at least 1")
-    connection = Connection([base_url], None, ca_file, _REQUEST_TIMEOUT_SECONDS, retry_timeout)
+    connection = Connection(
+        [base_url], None, ca_file, _REQUEST_TIMEOUT_SECONDS, retry_timeout, is_static_host=True
+    )
     with closing(connection), closing(State(state_file)) as state:
         store = _Store(state, connection, external_tensors or {})
         manifest = connection.send_request(

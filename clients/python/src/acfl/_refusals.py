@@ -37,6 +37,7 @@ _NODE_CODES_BY_STATUS = {
 }
 # Codes with a 4xx status for which an unchanged request can succeed later.
 _RETRYABLE_CODES = frozenset({"body_timeout", "offset_mismatch", "rate_limited"})
+_RETRYABLE_STATUSES = frozenset({httpx.codes.REQUEST_TIMEOUT, httpx.codes.TOO_MANY_REQUESTS})
 # Codes with a 5xx status which state that the request changed nothing.
 _NO_EFFECT_CODES = frozenset({"overloaded", "unavailable"})
 _MAX_QUOTED_BODY_BYTES = 100
@@ -72,6 +73,16 @@ def convert_error_reply(
         return refusal
     is_outcome_unknown = reply.is_server_error and refusal.code not in _NO_EFFECT_CODES
     return RetryableReplyError(reply, str(refusal), is_outcome_unknown)
+
+
+def convert_static_reply(
+    reply: httpx.Response, content: bytes, request_body: bytes
+) -> RefusedError | RetryableReplyError:
+    """Replace convert_error_reply for a static host, which sends no problem documents."""
+    if reply.is_client_error and reply.status_code not in _RETRYABLE_STATUSES:
+        detail = f"{reply.url}; check the URL of the published directory"
+        return RefusedError(reply.status_code, "not_published", detail)
+    return convert_error_reply(reply, content, request_body)
 
 
 def parse_node_problem(status: int, content: bytes) -> RefusedError | None:

@@ -2,7 +2,6 @@ package acfl;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -332,8 +331,8 @@ public final class Client implements Closeable {
     callDepth++;
     try {
       return call.runCall();
-    } catch (UncheckedIOException storageFailure) {
-      throw storageFailure.getCause();
+    } catch (LocalException localFailure) {
+      throw localFailure.getCause();
     } finally {
       if (--callDepth == 0) {
         sender.closeConnections();

@@ -3,7 +3,6 @@ package acfl;
 import acfl.DeploymentStore.Deployment;
 import acfl.RoundResult.ModelSource;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -85,7 +84,7 @@ final class Decision {
       if (getSource() != ModelSource.INCUMBENT && !isStored) {
         store.saveDeployment(task, new Deployment(getModel(), selected.entry, selection.excess()));
       }
-    } catch (UncheckedIOException error) {
+    } catch (LocalException error) {
       reason = getSource() + " could not be stored: " + error.getMessage();
       losses.keySet().retainAll(Arrays.asList(ModelSource.INCUMBENT, ModelSource.INITIAL));
       boolean keepsIncumbent =

@@ -23,7 +23,7 @@ record DeploymentStore(StateDirectory directory) {
     return new Deployment(Model.parseFile(task, file), file.getMetadata("entry"), excess);
   }
 
-  /** After an UncheckedIOException the file holds either the previous deployment or this one. */
+  /** After a LocalException the file holds either the previous deployment or this one. */
   void saveDeployment(Task task, Deployment deployment) {
     var builder = new TensorFileBuilder();
     builder.addMetadata("entry", deployment.entry);

@@ -17,7 +17,7 @@ final class Endpoint {
 
   private final String baseUrl;
   private final boolean isLoopback;
-  private final boolean followsRedirects;
+  private final boolean isStaticHost;
   private final SSLSocketFactory sslSocketFactory;
   // Null unless the last request has succeeded, or one is in progress.
   private ConnectionPool pool;
@@ -33,7 +33,7 @@ final class Endpoint {
     Arguments.checkArgument(
         isEncrypted || isLoopback || options.tokenSource == null,
         "endpoint %s would receive the token unencrypted; use https", address);
-    followsRedirects = options.followsRedirects;
+    isStaticHost = options.isStaticHost;
     sslSocketFactory = options.sslSocketFactory;
   }
 
@@ -54,7 +54,7 @@ final class Endpoint {
       // No factory separates these connections in the platform's pool, and a new one needs no handshake.
       connection.setRequestProperty("Connection", "close");
     }
-    ((HttpURLConnection) connection).setInstanceFollowRedirects(followsRedirects);
+    ((HttpURLConnection) connection).setInstanceFollowRedirects(isStaticHost);
     return (HttpURLConnection) connection;
   }
 

@@ -1,6 +1,5 @@
 package acfl;
 
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
 import java.util.Arrays;
@@ -207,7 +206,7 @@ public final class GraphLearner implements Learner {
     long totalCount = 0;
     for (Map<String, Tensor> batch : batches) {
       if (Thread.currentThread().isInterrupted()) {
-        throw new UncheckedIOException(Exchange.convertInterrupt());
+        throw new LocalException(Exchange.convertInterrupt());
       }
       if (batch.values().stream().allMatch(tensor -> tensor.getShape().indexOf(0L) == 0)) {
         continue;

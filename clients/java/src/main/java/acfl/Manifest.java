@@ -85,15 +85,21 @@ final class Manifest {
     return successors.hasField(key) ? successors.getField(key, Long.class) : groupId;
   }
 
-  /** Returns up to maxCount groups for locale, which may be null, and then the group ownId. */
+  /** Returns up to maxCount groups, first those of locale, which may be null, and then the group ownId. */
   List<Group> listCandidates(Locale locale, int maxCount, long ownId) throws InvalidDataException {
     JsonObject locales = json.getObject("locales");
     String key = locale == null ? "" : locale.toLanguageTag().toLowerCase(Locale.ROOT);
     while (!key.isEmpty() && !locales.hasField(key)) {
       key = key.substring(0, Math.max(0, key.lastIndexOf('-')));
     }
-    List<Long> ranking = locales.getList(key, Long.class);
-    Set<Long> ids = new LinkedHashSet<>(ranking.subList(0, Math.min(maxCount, ranking.size())));
+    Set<Long> ids = new LinkedHashSet<>();
+    for (String tag : new String[] {key, ""}) {
+      for (long id : locales.getList(tag, Long.class)) {
+        if (ids.size() < maxCount) {
+          ids.add(id);
+        }
+      }
+    }
     ids.add(ownId);
     ids.retainAll(groups.keySet());
     List<Group> candidates = new ArrayList<>();

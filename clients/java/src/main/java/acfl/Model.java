@@ -1,7 +1,6 @@
 package acfl;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
@@ -67,7 +66,7 @@ final class Model {
               reference.set(new SoftReference<>(model));
             }
           } catch (IOException error) {
-            throw new UncheckedIOException(error);
+            throw new LocalException(error);
           }
           return model;
         };

@@ -5,7 +5,6 @@ import acfl.SelectionStore.State;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,7 +21,7 @@ import java.util.function.ToDoubleFunction;
  * token and no node, and sends nothing about the device's data. Calls block and run one at a time.
  */
 public final class ModelSelector implements Closeable {
-  // A static host cannot say whether its error is transient, and the stored model serves meanwhile.
+  // The stored model serves during an outage of the static host.
   private static final int ATTEMPTS_PER_ENDPOINT = 3;
 
   private final Sender sender;
@@ -46,7 +45,7 @@ public final class ModelSelector implements Closeable {
     store = new SelectionStore(directory, sender);
   }
 
-  /** Sets the number of the locale's groups whose models are tried. The default is 4. */
+  /** Sets the number of groups whose models are tried, the locale's first. The default is 4. */
   public synchronized ModelSelector setMaxCandidateCount(int count) {
     Arguments.checkArgument(count > 0, "count is %d, expected at least 1", count);
     maxCandidateCount = count;
@@ -71,8 +70,8 @@ public final class ModelSelector implements Closeable {
       var selection = new Selection(isOlder ? stored.manifest() : manifest, stored, store::getBody);
       store.saveState(selection.state);
       return isOlder ? selection.getStoredModel() : selection.selectModel(lossFunction);
-    } catch (UncheckedIOException storageFailure) {
-      throw storageFailure.getCause();
+    } catch (LocalException localFailure) {
+      throw localFailure.getCause();
     } finally {
       sender.closeConnections();
       deleteUnusedFiles();
@@ -86,8 +85,8 @@ public final class ModelSelector implements Closeable {
       return stored == null
           ? Optional.empty()
           : Optional.of(new Selection(stored.manifest(), stored, this::requireStoredBody).getStoredModel());
-    } catch (UncheckedIOException storageFailure) {
-      throw storageFailure.getCause();
+    } catch (LocalException localFailure) {
+      throw localFailure.getCause();
     }
   }
 
@@ -118,7 +117,7 @@ public final class ModelSelector implements Closeable {
   private void deleteUnusedFiles() {
     try {
       store.deleteUnusedFiles();
-    } catch (IOException | UncheckedIOException error) {
+    } catch (IOException | LocalException error) {
       Client.LOGGER.warning("leaving unused downloads: " + error);
     }
   }

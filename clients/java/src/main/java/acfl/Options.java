@@ -34,7 +34,7 @@ public final class Options {
   Locale locale;
   String attributes = "";
   Map<String, Tensor> externalTensors = Collections.emptyMap();
-  boolean followsRedirects;
+  boolean isStaticHost;
   Clock clock = Clock.systemUTC();
   Duration requestTimeout = Duration.ofSeconds(15);
   Duration retryTimeout = Duration.ofMinutes(2);
@@ -131,7 +131,7 @@ public final class Options {
   /** Returns the settings of connections, without the token and the task. */
   Options copyForStaticHost() {
     var copy = new Options(endpoints.toArray(new String[0])).setSslSocketFactory(sslSocketFactory);
-    copy.followsRedirects = true;
+    copy.isStaticHost = true;
     return copy.setRequestTimeout(requestTimeout).setRetryTimeout(retryTimeout);
   }
 

@@ -4,7 +4,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -125,7 +124,7 @@ final class Outbox {
   private void removeUpdate(long sequence) throws IOException {
     try {
       saveEntry(Entry.createEmpty(sequence));
-    } catch (UncheckedIOException error) {
+    } catch (LocalException error) {
       completedSequence = sequence;
       Client.LOGGER.warning("postponing the deletion of a completed upload: " + error.getMessage());
     }
@@ -172,7 +171,7 @@ final class Outbox {
         reserve.deleteFile();
       }
       directory.getFile("outbox").writeContent(clientId, bytes.toByteArray());
-    } catch (UncheckedIOException error) {
+    } catch (LocalException error) {
       // The reserve can occupy the disk space that a check-in needs.
       if (entry.body.length > 0 && !hasUpdate()) {
         reserve.deleteFile();

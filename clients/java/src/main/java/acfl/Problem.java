@@ -1,7 +1,6 @@
 package acfl;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 
@@ -54,9 +53,14 @@ record Problem(int status, String code, String detail, long nextUploadSeconds, S
     return null;
   }
 
+  /** Reports whether a static host would send status again. */
+  static boolean isFinalStatus(int status) {
+    return status / 100 == 4 && status != 408 && status != 429;
+  }
+
   /** Reports whether failure is one of the device's storage or token source. */
   static boolean isLocalFailure(Throwable failure) {
-    return (failure instanceof IOException || failure instanceof UncheckedIOException)
+    return (failure instanceof IOException || failure instanceof LocalException)
         && !(failure instanceof RefusedException || failure instanceof UnavailableException);
   }
 

@@ -1,6 +1,5 @@
 package acfl;
 
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Clock;
 
@@ -67,7 +66,7 @@ final class Schedule {
     ByteBuffer body = Bytes.allocateBuffer(2 * Long.BYTES).putLong(askAfter).putLong(refreshedAt);
     try {
       file.writeContent(taskPath, body.array());
-    } catch (UncheckedIOException error) {
+    } catch (LocalException error) {
       Client.LOGGER.warning("keeping the schedule in memory: " + error.getMessage());
     }
   }

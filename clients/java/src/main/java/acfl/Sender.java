@@ -1,7 +1,6 @@
 package acfl;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.NoRouteToHostException;
@@ -20,7 +19,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class Sender {
   /**
    * Consumes a 2xx reply, or the 416 of a Range. An IOException fails only the attempt. A failure
-   * of local storage or of the token source is an UncheckedIOException instead, and ends the call.
+   * of local storage or of the token source is a LocalException instead, and ends the call.
    */
   interface ReplyReader<T> {
     T readReply(Exchange reply) throws IOException;
@@ -35,6 +34,7 @@ final class Sender {
   private final Options.TokenSource tokenSource;
   private final Duration requestTimeout;
   private final Duration retryTimeout;
+  private final boolean isStaticHost;
   private final int maxAttemptCount;
 
   Sender(Options options) {
@@ -51,6 +51,7 @@ final class Sender {
     tokenSource = options.tokenSource;
     requestTimeout = options.requestTimeout;
     retryTimeout = options.retryTimeout;
+    isStaticHost = options.isStaticHost;
     maxAttemptCount = Integer.MAX_VALUE;
   }
 
@@ -59,6 +60,7 @@ final class Sender {
     tokenSource = source.tokenSource;
     requestTimeout = source.requestTimeout;
     retryTimeout = source.retryTimeout;
+    isStaticHost = source.isStaticHost;
     this.maxAttemptCount = maxAttemptCount;
   }
 
@@ -126,6 +128,11 @@ final class Sender {
           && redirectCount < MAX_REDIRECT_COUNT) {
         return sendAttempt(request.replacePath(location), token, reader, retries, redirectCount + 1);
       }
+      // Another endpoint can be a mirror that already has the file.
+      if (isStaticHost && Problem.isFinalStatus(status) && ++retries.refusalCount >= endpoints.size()) {
+        throw new RefusedException(
+            new Problem(status, "not_published", connection.getURL() + "; check the URL of the published directory"));
+      }
       Problem problem = Problem.readReply(exchange);
       long heldBytes = exchange.findIntegerHeader("Upload-Offset");
       if (retries.upload != null && retries.upload.rewindOffset(request, problem, heldBytes)) {
@@ -145,7 +152,7 @@ final class Sender {
     try {
       token = Objects.toString(tokenSource.getToken(), "").replace("\uFEFF", "").trim();
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      throw new LocalException(failure);
     }
     // HttpURLConnection would quote an illegal header value, and so the token, in its exception.
     Arguments.checkArgument(
@@ -171,6 +178,7 @@ final class Sender {
     private final UploadProgress upload;
     private int heldBytes;
     private int failureCount;
+    private int refusalCount;
     private int consecutiveCertificateFailureCount;
     private long firstFailureTime;
     private long attemptNanos;

@@ -1,7 +1,6 @@
 package acfl;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +24,7 @@ final class Snapshots implements AutoCloseable {
       var writer = new StoredFile.Writer(directory.getFile("snapshot" + writers.size()).path(), "");
       writers.add(writer);
       return writeSnapshot(model, writer);
-    } catch (UncheckedIOException error) {
+    } catch (LocalException error) {
       Client.LOGGER.warning("keeping a model on the heap: " + error.getMessage());
       return Model.wrapParameters(model.copyParameters());
     }
@@ -34,7 +33,7 @@ final class Snapshots implements AutoCloseable {
   private static Model writeSnapshot(Model model, StoredFile.Writer writer) throws IOException {
     try {
       model.writeBody(new TensorFileBuilder(), writer);
-    } catch (UncheckedIOException error) {
+    } catch (LocalException error) {
       writer.discardContent();
       throw error;
     }
@@ -47,7 +46,7 @@ final class Snapshots implements AutoCloseable {
     for (StoredFile.Writer writer : writers) {
       try (writer) {
         writer.discardContent();
-      } catch (UncheckedIOException error) {
+      } catch (LocalException error) {
         Client.LOGGER.warning("leaving a temporary file: " + error.getMessage());
       }
     }

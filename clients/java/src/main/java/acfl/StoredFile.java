@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.io.UTFDataFormatException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,7 +21,7 @@ import java.util.zip.CRC32;
  * </pre>
  *
  * Integers are big-endian. The key identifies the body, such as by its task ID. A failure of the
- * file system is an UncheckedIOException, so that {@link Sender} does not retry it.
+ * file system is a LocalException, so that {@link Sender} does not retry it.
  */
 record StoredFile(Path path) {
   // A mapping has at most 2^31 - 1 bytes.
@@ -87,7 +86,7 @@ record StoredFile(Path path) {
     } catch (EOFException | UTFDataFormatException corruptHeader) {
       return false;
     } catch (IOException error) {
-      throw new UncheckedIOException(error);
+      throw new LocalException(error);
     }
   }
 
@@ -127,7 +126,7 @@ record StoredFile(Path path) {
     try (var channel = FileChannel.open(file)) {
       return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
     } catch (IOException error) {
-      throw new UncheckedIOException(error);
+      throw new LocalException(error);
     }
   }
 
@@ -141,7 +140,7 @@ record StoredFile(Path path) {
     try {
       return operation.runOperation();
     } catch (IOException error) {
-      throw new UncheckedIOException(error);
+      throw new LocalException(error);
     }
   }
 
@@ -172,7 +171,7 @@ record StoredFile(Path path) {
         output.writeUTF(key);
         bodyLength = 0;
       } catch (IOException error) {
-        throw new UncheckedIOException(error);
+        throw new LocalException(error);
       }
     }
 
@@ -186,7 +185,7 @@ record StoredFile(Path path) {
       try {
         output.setLength(0);
       } catch (IOException error) {
-        throw new UncheckedIOException(error);
+        throw new LocalException(error);
       }
     }
 
@@ -208,7 +207,7 @@ record StoredFile(Path path) {
         output.write(chunk, 0, length);
         bodyLength += length;
       } catch (IOException error) {
-        throw new UncheckedIOException(error);
+        throw new LocalException(error);
       }
     }
 
@@ -225,7 +224,7 @@ record StoredFile(Path path) {
         Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
         syncDirectory(path.getParent());
       } catch (IOException error) {
-        throw new UncheckedIOException(error);
+        throw new LocalException(error);
       }
     }
 
@@ -235,7 +234,7 @@ record StoredFile(Path path) {
         output.close();
         Files.deleteIfExists(temporaryPath);
       } catch (IOException error) {
-        throw new UncheckedIOException(error);
+        throw new LocalException(error);
       }
     }
   }

@@ -1,7 +1,6 @@
 package acfl;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -51,7 +50,7 @@ final class VersionFloor {
       new StoredFile(getPath())
           .writeContent(value.taskId, body.putLong(value.version).put(token).array());
       unsaved = null;
-    } catch (UncheckedIOException error) {
+    } catch (LocalException error) {
       unsaved = value;
       Client.LOGGER.warning("keeping the version floor in memory: " + error.getMessage());
     }

@@ -10,6 +10,7 @@ import acfl.RoundResult.ModelSource;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -279,6 +280,21 @@ public final class ClientTest {
     }
     assertEquals(0, requestCount);
     assertEquals(1, runRound(NODE_URL, new Bf16Learner()).receipt().get().sequence());
+  }
+
+  @Test
+  public void uncheckedIoExceptionOfLearnerPassesUnchanged() throws IOException {
+    var failure = new UncheckedIOException(new IOException("the corpus is unreadable"));
+    var learner =
+        new Bf16Learner() {
+          @Override
+          public Map<String, float[]> computeGradient() {
+            throw failure;
+          }
+        };
+    try (var client = new Client("unreadable-corpus", getStateDirectory(), new Options(NODE_URL))) {
+      assertEquals(failure, assertThrows(UncheckedIOException.class, () -> client.runRound(learner)));
+    }
   }
 
   @Test
