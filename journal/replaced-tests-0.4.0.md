@@ -68,3 +68,43 @@ Four more runs of that seed passed, as did 80 schedules of 60 s with only that f
 
 `TestRoundNeverDeploysWorseModel` found a model that was saved without its sync, loaded after a restart, deployed, and then lost with the power. No client can tell that state from a durable one, so a store must now sync when it loads, and the test's store does.
 An independent check (by a model) found the new test as strict as a client can satisfy, and the same hole in Java, which got the same fix. No test fails if either sync is removed. Python's SQLite file probably has a narrower window, which was not tested.
+
+## Third review
+
+A third independent tester (a model) took every test of `verify`, `faulttest`, `internal/cluster` and `models` that 0.3.1 had and 0.4.0 lacks, 34 in all, and read it beside its replacement.
+
+| Deleted test | Replacement | Verdict |
+|---|---|---|
+| `TestAcceptsAreAbbreviatedOnlyFromFormat3` | `TestAbbreviationShortensAccepts` | As strict, for the one format that remains |
+| `TestFormatVersionRisesWithTheFirstCatalog` | `TestReplicaStopsAtLaterFormatVersion` | As strict in the refusal of a later format. The rest concerned mixed versions |
+| `TestAddTaskNeedsFormat3`, `TestErasureBeforeFormat3WritesNoNewField`, `TestPublishOfFormat2HasNoOutcomeCounts`, `TestPublishWithoutSamplesStoresNoHistory` | None | By design: no node shares a cluster with an earlier release. The frozen state machine in `migration/replay` has its own tests, and the fixtures |
+| `TestErasureRemovesLossOfOnlyClientFromLegacyHistory`, an expected failure | The conversion's tests in `internal/migration` | Stricter: the conversion deletes those losses |
+| `TestAbortRejectsConcurrentCreation` | `TestAbortDeletesAndClosesOnlyItsNamespace` | Stricter: the aborted creation is rejected, and no other |
+| `TestEndGenerationFencesEarlierAccept` | `TestAcceptIsFencedByStampAndGeneration` | As strict for the fence. The command remains only in `migration/replay`, where no test sends it; its one line is that of 0.3.1 |
+| `TestProposeAndSnapshotExcludesLaterCommands` | `TestEveryReplicaCommitsAfterEachCommandOfProposeAndCommit` | Stricter: on every replica |
+| `TestLeaderWithoutOwnRequestsIsPacedForBusyFollowers` | `TestLeaderWithoutOwnRequestsWorksInRoundsForBusyFollowers` | Stricter: on 12 nodes, with a bound on messages and on latency |
+| `TestMissingWALAfterUnflushedWALIsDamageWithoutMarker` (an expected failure), `TestMissingWALOfStartOrFlushIsDamageWithoutMarker` | The same names without `WithoutMarker` | Both pass, but with the commit counter present. A store that has lost that file too counts as an older image, by design |
+| `TestStartingNodeFindsReplacedLegacyPeers`, `TestNodeThatCannotDialAfterRenewalOfLegacyPeerIsUnreachable` | `TestStartingNodeFindsReplacedPeers`, `TestNodeThatCannotDialAfterStartIsUnreachable`, `TestPeerOfRelease03IsRefusedWithUpgradeStep` | As strict for peers of this release; earlier ones are refused |
+| `TestUncheckedConnectionFromBeforeRenewalIsReplaced` | `TestProcessIsConfirmedAgainAfterRenewalAndChangeOfPeers` | Stricter: the first call must succeed, and a second earlier |
+| `TestConflictsOfFormerDisksStopNoMember` | `TestPollOfUnconfirmedProcessIsRefused`, and the two tests of a copy's membership | By design. A former disk's conflict still counts against its node ID, but only a process at the registered address can deliver it. Two of those at once are two older images |
+| `TestRestartWithPeerDownWaitsForGraceAndRaisesAlarm` | `TestRollbackWithSilentPeerLosesNoEntry`, `TestTrustedDiskCountsInOneStartOnly`, `TestBareMajorityOfEvenVoterCountRestartsAfterGrace` | Stricter in safety. Two of three nodes no longer restart by themselves, by design |
+| `TestPowerLossOfLeaderDuringRemovalOfOnlyFollower` | `TestPowerLossOfRemainingVotersDuringRemoval` | As strict, on 3 nodes, since a change to one voter is now rejected |
+| `TestRolledBackNodeCopiesCommittedEntriesOfPartitionedLeader`, `TestRolledBackNodeRelaysCommittedEntriesOfPartitionedLeader` | `TestCommittedEntriesOfPartitionedLeaderSetFloor` | As strict in safety, with a compacted log too. The election waits for the partition's end, by design |
+| `TestRolledBackNodeCopiesCommittedEntriesOfRestartedLeader`, `TestUncommittedEntriesOfRestartedLeaderDoNotBlockElection`, `TestRestartedLeaderWithCompactedLogDoesNotBlockElection` | `TestEntriesOfRestartedLeaderSetFloor` | The same, without a compacted log, which mattered only to the copying |
+| `TestUncommittedMembershipChangeOfRestartedLeaderDoesNotBlockElection`, an expected failure | `TestUncommittedMembershipChangeOfRestartedLeaderOnlyDelaysElection` | A stated limit, not fixed |
+| `TestRelayedSuffixNeedsMatchingLogAndTermAndNoLeader`, `TestSuffixFollowsOnlyMatchingEntry` | None | They tested the handlers that copied entries, which are deleted |
+| `TestIsolatedImageFromBeforeGrowthAcknowledgesNothing` (an expected failure), `TestSecondClusterStopsWhenPartitionEnds` | `TestChangeToOrFromOneVoterIsRejected`, `TestImageFromBeforeGrowthLeadsNoSecondCluster` | **Weaker**, and a stated limit: see "Image of a one-node cluster" above. It concerns only a cluster that grew from one node under 0.3 |
+| `TestHeavyLoadLowersTheRateOfAllButBroadcastCalls`, `TestSlowdownLowersTheRateAndDelaysItsRise`, `TestPeriodOfOneScopeDoesNotResetTheRateOfAnother` | `TestBacklogRaisesThePacedRateUntilItEnds`, `TestBackgroundCallsShareOneRateOnlyBesideBulkCalls` | By design: periods, and the rates of each task and method, are deleted |
+| `TestReplacedModelReturnsOnlyAfterAReportOfItsGroup`, `TestReplacedModelReturnsOnlyAfterReportsOfItsGroup` | `TestReplacedModelNeverReturns` | Stricter: the exemption is gone |
+
+None needs to be restored. The lines that `faulttest/schedule_test.go` lost are its membership faults, which moved.
+
+The same tester read every edit of an existing test from 30 commits before 74e85e28 to c469d591, in 16 files.
+
+| Test | Verdict | Finding |
+|---|---|---|
+| `TestRoundNeverDeploysWorseModel` | By design | Its store now syncs when it loads, as described above |
+| Biased deltas in `TestDevicesKeepTheirModelWhateverIsOffered` | As strict | As in the second review |
+| `TestEveryPublishedModelHasFurtherClients` | Stricter | It draws replacements too, and compares with a group's last model in any manifest. A change of an entry's name alone no longer needs further clients; a change of its bytes does |
+| `scripts/test`, `graph_training_test.go` | As strict | The graph tests moved to a second environment, and all still run |
+| The other 11 files | As strict | New tests, new assertions, changed signatures, and a lock against a data race in a test |
