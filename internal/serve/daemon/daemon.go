@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/acfl/acfl/internal/serve/auth"
 	"github.com/acfl/acfl/internal/serve/config"
@@ -102,26 +100,8 @@ func (d *daemon) runNode(ctx context.Context) (err error) {
 	}
 	listener.Close()
 
-	nodeOptions := convertConfig(d.Config)
-	nodeOptions.TicketKeys, nodeOptions.Logger, nodeOptions.Registerer = d.ticketKeys, d.Logger, d.registry
-	nodeOptions.DescribeAuthRules, nodeOptions.TrustedIncarnation = d.verifier.DescribeRules, d.TrustedIncarnation
-	serverOptions := server.Options{
-		Verifier: d.verifier, Limits: d.Config.Limits, EnableProfiling: d.Config.HTTP.EnableProfiling, Logger: d.Logger, Registry: d.registry,
-	}
-	serverOptions.Limits.MaxConnections, serverOptions.MaxSocketCount, err = computeConnectionLimits(d.Config.Limits.MaxConnections, d.Logger)
-	if err != nil {
-		return err
-	}
-	if d.certificates != nil {
-		nodeOptions.PeerTLS, serverOptions.TLS = d.certificates.NewPeerConfig(), d.certificates.NewHTTPConfig(d.ticketKeys)
-	}
 	var started atomic.Pointer[node.Node]
-	serverOptions.RecordReplyBytes = func(byteCount int) {
-		if running := started.Load(); running != nil {
-			running.RecordReplyBytes(byteCount)
-		}
-	}
-	httpServer, err := server.New(nil, serverOptions)
+	httpServer, err := d.newServer(&started)
 	if err != nil {
 		return err
 	}
@@ -149,7 +129,7 @@ func (d *daemon) runNode(ctx context.Context) (err error) {
 	defer time.AfterFunc(maxPortDelay, func() { _, _ = openPort() }).Stop()
 	// startNode cannot be cancelled. After StopAccepting, Serve closes a later listener at once.
 	stopWatching := context.AfterFunc(ctx, func() { httpServer.StopAccepting(ctx) })
-	running, err := d.startNode(nodeOptions)
+	running, err := d.startNode(d.buildNodeOptions())
 	stopWatching()
 	if err != nil {
 		return fmt.Errorf("start node: %w", err)
@@ -169,6 +149,37 @@ func (d *daemon) runNode(ctx context.Context) (err error) {
 		d.drainNode(running, httpServer)
 	}
 	return err
+}
+
+func (d *daemon) buildNodeOptions() node.Options {
+	options := convertConfig(d.Config)
+	options.TicketKeys, options.Logger, options.Registerer = d.ticketKeys, d.Logger, d.registry
+	options.DescribeAuthRules, options.TrustedIncarnation = d.verifier.DescribeRules, d.TrustedIncarnation
+	if d.certificates != nil {
+		options.PeerTLS = d.certificates.NewPeerConfig()
+	}
+	return options
+}
+
+// newServer returns a server without tasks. It can answer before the node has started, while started holds nil.
+func (d *daemon) newServer(started *atomic.Pointer[node.Node]) (_ *server.Server, err error) {
+	options := server.Options{
+		Verifier: d.verifier, Limits: d.Config.Limits, EnableProfiling: d.Config.HTTP.EnableProfiling,
+		Logger: d.Logger, Registry: d.registry,
+		RecordReplyBytes: func(byteCount int) {
+			if running := started.Load(); running != nil {
+				running.RecordReplyBytes(byteCount)
+			}
+		},
+	}
+	options.Limits.MaxConnections, options.MaxSocketCount, err = computeConnectionLimits(options.Limits.MaxConnections, d.Logger)
+	if err != nil {
+		return nil, err
+	}
+	if d.certificates != nil {
+		options.TLS = d.certificates.NewHTTPConfig(d.ticketKeys)
+	}
+	return server.New(nil, options)
 }
 
 func (d *daemon) openListener() (net.Listener, error) {
@@ -207,57 +218,5 @@ func (d *daemon) superviseNode(ctx context.Context, running *node.Node, serveFai
 		case <-ctx.Done():
 			return nil
 		}
-	}
-}
-
-func (d *daemon) loadCredentials() (err error) {
-	if d.Config.TLS.IsEnabled() {
-		if d.certificates, err = auth.LoadCertificates(d.Config.TLS, d.Config.NodeID); err != nil {
-			return err
-		}
-	}
-	if d.Config.Auth.IsEnabled() {
-		if d.verifier, err = auth.NewVerifier(d.Config.Auth, d.Logger); err != nil {
-			return err
-		}
-	}
-	d.ticketKeys, err = auth.LoadTicketKeys(d.Config.Tickets.KeysFile)
-	return err
-}
-
-func (d *daemon) reloadCredentials() {
-	var err error
-	if d.certificates != nil {
-		err = d.certificates.Reload()
-	}
-	if d.verifier != nil {
-		err = errors.Join(err, d.verifier.Reload())
-	}
-	if err != nil {
-		d.reloadFailures.Inc()
-		d.Logger.Error("reload failed; the previous version of the named files stays in use, unless they are missing or have no entry", "error", err)
-		return
-	}
-	d.Logger.Info("credentials reloaded")
-}
-
-func (d *daemon) registerMetrics() {
-	d.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	factory := promauto.With(d.registry)
-	factory.NewGauge(prometheus.GaugeOpts{
-		Name: "acfl_build_info", Help: "Always 1; the label is the running version.", ConstLabels: prometheus.Labels{"version": d.Version},
-	}).Set(1)
-	if limitBytes, err := readMemoryLimit(); err == nil {
-		factory.NewGauge(prometheus.GaugeOpts{
-			Name: "acfl_memory_limit_bytes", Help: "The memory of this process's cgroup, or else of its machine, at start-up.",
-		}).Set(float64(limitBytes))
-	}
-	d.reloadFailures = factory.NewCounter(prometheus.CounterOpts{
-		Name: "acfl_reload_failures_total", Help: "SIGHUP reloads that found an invalid file.",
-	})
-	if d.certificates != nil {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "acfl_certificate_expiry_timestamp_seconds", Help: "Unix time at which the first of this node's certificates expires.",
-		}, func() float64 { return float64(d.certificates.GetExpiry().Unix()) })
 	}
 }

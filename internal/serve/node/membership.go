@@ -43,7 +43,7 @@ func (n *Node) ensureBlobs(ctx context.Context, goal blob.Goal) error {
 // So it survives that of any minority after one more change. A repairing node counts only once it has its blobs.
 func (n *Node) prepareToReconfigure(ctx context.Context) error {
 	for _, task := range n.listOpenTasks() {
-		if _, isStalled := task.coordinator.Epochs.CheckProgress(); isStalled {
+		if _, isStalled := task.epochs.CheckProgress(); isStalled {
 			return fmt.Errorf("%w: task %q is stalled; resolve that first, or remove a dead node with --lost", consensus.ErrCannotPrepare, task.Name)
 		}
 	}

@@ -80,7 +80,7 @@ func (n *Node) handleCheckServing(ctx context.Context, _ uint64, _ []byte) ([]by
 // checkPayloadStores fails while this node refuses a task's fragments, because stopping another node can then stop that task's uploads.
 func (n *Node) checkPayloadStores(ctx context.Context) error {
 	return runOnTasks(ctx, n.listOpenTasks(), func(t *runningTask, _ context.Context) error {
-		if err := t.coordinator.Payloads.CheckWritable(); err != nil && t.ledger.GetView().HasTask() {
+		if err := t.payloads.CheckWritable(); err != nil && t.ledger.GetView().HasTask() {
 			return fmt.Errorf("it stores no payloads: %w", err)
 		}
 		return nil

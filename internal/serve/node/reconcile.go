@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/acfl/acfl/api"
@@ -170,63 +169,6 @@ func (n *Node) addOpenTasks(records []*ledgerpb.NamedTask) error {
 	return errors.Join(errs...)
 }
 
-// findOpenTask returns nil if record is nil, or not that of an open named task.
-func (n *Node) findOpenTask(record *ledgerpb.NamedTask) *runningTask {
-	for _, task := range *n.namedTasks.Load() {
-		if task.Number == record.GetNumber() {
-			return task
-		}
-	}
-	return nil
-}
-
-// ensureOpenTask returns the task of a record that this node's list has held.
-func (n *Node) ensureOpenTask(ctx context.Context, record *ledgerpb.NamedTask) (*runningTask, error) {
-	if task := n.findOpenTask(record); task != nil {
-		return task, nil
-	}
-	// followTaskList logs the error, which may concern another task.
-	_ = n.reconcileTasks(ctx)
-	if task := n.findOpenTask(record); task != nil {
-		return task, nil
-	}
-	return nil, api.NewProblem(api.CodeUnavailable, "task %q is not open on node %d", record.Name, n.options.NodeID)
-}
-
-func (n *Node) listOpenTasks() []*runningTask {
-	return append([]*runningTask{n.defaultTask}, *n.namedTasks.Load()...)
-}
-
-// ensureOpenTasks returns the default task and every task of list.
-func (n *Node) ensureOpenTasks(ctx context.Context, list *ledgerpb.TaskList) ([]*runningTask, error) {
-	tasks := []*runningTask{n.defaultTask}
-	for _, record := range list.Tasks {
-		task, err := n.ensureOpenTask(ctx, record)
-		if err != nil {
-			return nil, err
-		}
-		tasks = append(tasks, task)
-	}
-	return tasks, nil
-}
-
-// runOnAllTasks is runOnTasks for every task that was added before the call. The node need not be serving.
-func (n *Node) runOnAllTasks(ctx context.Context, run func(*runningTask, context.Context) error) error {
-	list, err := n.ledger.ReadTaskList(ctx)
-	if err != nil {
-		return err
-	}
-	tasks, err := n.ensureOpenTasks(ctx, list)
-	if err != nil {
-		return err
-	}
-	return runOnTasks(ctx, tasks, run)
-}
-
-func (n *Node) handleOpenTasks(ctx context.Context, _ uint64, _ []byte) ([]byte, error) {
-	return nil, n.runOnAllTasks(ctx, func(*runningTask, context.Context) error { return nil })
-}
-
 // closeTasks closes the default task last, and with it the transport.
 func (n *Node) closeTasks() error {
 	// The semaphore is never released, so that no request opens a task again.
@@ -235,19 +177,4 @@ func (n *Node) closeTasks() error {
 		errs = append(errs, task.closeComponents())
 	}
 	return errors.Join(errs...)
-}
-
-// namedTaskCollector reports the metrics of the named tasks in the ledger's list, in which names are unique.
-type namedTaskCollector struct{ node *Node }
-
-// Describe describes nothing, which registers the collector as unchecked: its set of task labels changes.
-func (namedTaskCollector) Describe(chan<- *prometheus.Desc) {}
-
-func (c namedTaskCollector) Collect(metrics chan<- prometheus.Metric) {
-	list, _ := c.node.ledger.GetTaskList()
-	for _, record := range list.Tasks {
-		if task := c.node.findOpenTask(record); task != nil {
-			task.registry.Collect(metrics)
-		}
-	}
 }

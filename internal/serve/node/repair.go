@@ -75,7 +75,7 @@ func (t *runningTask) replaceLostPayloads(ctx context.Context) error {
 	defer cancel()
 	copying.Go(func() {
 		for syncutil.Sleep(ctx, stallPollInterval) {
-			if _, isStalled := t.coordinator.Epochs.CheckProgress(); isStalled && t.copyUnpublishedPayloads(ctx) == nil {
+			if _, isStalled := t.epochs.CheckProgress(); isStalled && t.copyUnpublishedPayloads(ctx) == nil {
 				return
 			}
 		}
@@ -93,7 +93,7 @@ func (t *runningTask) copyUnpublishedPayloads(ctx context.Context) error {
 	if err := errors.Join(err, snapshot.Close()); err != nil {
 		return err
 	}
-	return t.coordinator.Payloads.StoreCopies(ctx, keys, t.ledger.GetView().Control.Voters)
+	return t.payloads.StoreCopies(ctx, keys, t.ledger.GetView().Control.Voters)
 }
 
 func (t *runningTask) waitForAcceptedUpdates(ctx context.Context) error {
@@ -112,7 +112,7 @@ func (n *Node) checkRepaired(ctx context.Context) error {
 // checkMargins waits, until ctx ends, for the payload fragments that this node has yet to deliver as their ingress.
 func (n *Node) checkMargins(ctx context.Context) error {
 	return runOnTasks(ctx, n.listOpenTasks(), func(t *runningTask, ctx context.Context) error {
-		if err := t.coordinator.Payloads.WaitForMargin(ctx); err != nil {
+		if err := t.payloads.WaitForMargin(ctx); err != nil {
 			return fmt.Errorf("it is still sending to a slow or returning peer: %w", err)
 		}
 		return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -29,7 +30,10 @@ type runningTask struct {
 	*ledgerpb.NamedTask
 	components
 	ledger      *replicated.Ledger
+	reserve     *capacity.Reserve
+	payloads    *payload.Store
 	catalog     *catalog.Store
+	epochs      *epoch.Runner
 	coordinator *coordinator.Coordinator
 	// registry holds the metrics of a named task, so that they end with it.
 	registry *prometheus.Registry
@@ -40,7 +44,8 @@ type runningTask struct {
 // openTask opens the stores of a task and starts its loops. Only this function knows
 // that a named task has its own directory, peer methods, log attribute and metric label. The task owns reserve.
 func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (_ *runningTask, err error) {
-	t, o, peers := &runningTask{NamedTask: record, ledger: n.ledger.SelectTask(record.Number)}, n.options, n.transport
+	t := &runningTask{NamedTask: record, ledger: n.ledger.SelectTask(record.Number), reserve: reserve}
+	o, peers := n.options, n.transport
 	if record.Number != ledger.DefaultTaskNumber {
 		t.registry, peers = prometheus.NewRegistry(), peers.NewScope(record.Number)
 		o.DataDirectory, o.Logger = o.getTaskPath(record), o.Logger.With("task", record.Name)
@@ -55,7 +60,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 		reserve.Release()
 		return nil
 	})
-	payloads, err := payload.Open(payload.Options{
+	t.payloads, err = payload.Open(payload.Options{
 		FS: o.FS, Directory: o.getPath(payloadDirectory), NodeID: o.NodeID, WholeCopies: o.WholeCopies,
 		Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
 		CacheBytes:       o.getMemoryShareBytes(),
@@ -65,22 +70,11 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 	if err != nil {
 		return nil, fmt.Errorf("open the payload store: %w", err)
 	}
-	t.closers = append(t.closers, payloads.Close)
+	t.closers = append(t.closers, t.payloads.Close)
 	blobs, err := blob.Open(blob.Options{
 		FS: o.FS, Directory: o.getPath(blobDirectory), NodeID: o.NodeID,
 		GetReservedBytes: func(int) int64 { return reserve.GetLedgerBytes() },
-		// Before the voters change, a majority repairs every blob. That must not take the space for publication.
-		// A suspended task lacks that space anyway, and must not keep a node from voting or the members from changing.
-		// Its blobs still leave free what the other tasks need to publish.
-		CheckRepairSpace: func() error {
-			if reserve.IsSuspended() && payloads.GetSpace().AvailableBytes > reserve.GetLedgerBytes() {
-				return nil
-			}
-			return payloads.CheckWritable()
-		},
-		GetGeneration: func() (uint64, bool) {
-			return t.ledger.GetView().Control.Generation, n.ledger.Replica.GetHealth().State == consensus.StateServing
-		},
+		CheckRepairSpace: t.checkRepairSpace, GetGeneration: t.getGeneration,
 		Cache: n.vectors, Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
 	})
 	if err != nil {
@@ -88,7 +82,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 	}
 	t.closers = append(t.closers, blobs.Close, peers.Close)
 
-	t.catalog = catalog.NewStore(t.ledger, blobs, payloads, n.models, o.Logger)
+	t.catalog = catalog.NewStore(t.ledger, blobs, t.payloads, n.models, o.Logger)
 	t.catalog.ShareEncodings(peers, o.NodeID)
 	samples := sample.NewStore(o.FS, o.getPath(sampleDirectory))
 	if err := samples.Load(); err != nil {
@@ -96,28 +90,42 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 	}
 	bodies, err := spool.Open(spool.Options{
 		FS: o.FS, Directory: o.getPath(spoolDirectory), MaxFileBytes: o.MaxSpooledBytes, Memory: n.bodyMemory,
-		Cluster: coordinator.SpoolCluster{Ledger: t.ledger, Payloads: payloads}, Transport: peers, Registerer: o.Registerer,
+		Cluster: coordinator.SpoolCluster{Ledger: t.ledger, Payloads: t.payloads}, Transport: peers, Registerer: o.Registerer,
 	})
 	if err != nil {
 		return nil, err
 	}
 	monitor := capacity.NewMonitor(capacity.Options{
-		ConfiguredPeers: slices.Sorted(maps.Keys(o.Peers)), Ledger: t.ledger, Catalog: t.catalog, Payloads: payloads, Blobs: blobs, Reserve: reserve,
+		ConfiguredPeers: slices.Sorted(maps.Keys(o.Peers)), Ledger: t.ledger, Catalog: t.catalog, Payloads: t.payloads, Blobs: blobs, Reserve: reserve,
 		Transport: peers, Registerer: o.Registerer,
 	})
-	epochs := epoch.NewRunner(epoch.Options{
+	t.epochs = epoch.NewRunner(epoch.Options{
 		NodeID: o.NodeID, Interval: o.EpochInterval, StepBytes: o.StepBytes, MemoryBytes: o.getMemoryShareBytes(),
-		Ledger: t.ledger, Catalog: t.catalog, Payloads: payloads, Samples: samples,
+		Ledger: t.ledger, Catalog: t.catalog, Payloads: t.payloads, Samples: samples,
 		Capacity: monitor, Transport: peers, Logger: o.Logger, Registerer: o.Registerer,
 	})
 	t.coordinator = coordinator.New(coordinator.Options{
 		ClusterID: o.ClusterID, NodeID: o.NodeID, TaskName: record.Name, TicketKeys: o.TicketKeys, TicketLifetime: o.TicketLifetime,
-		Grouping: o.Grouping, Now: o.Now, Ledger: t.ledger, DefaultLedger: n.ledger, Catalog: t.catalog, Payloads: payloads, Epochs: epochs,
+		Grouping: o.Grouping, Now: o.Now, Ledger: t.ledger, DefaultLedger: n.ledger, Catalog: t.catalog, Payloads: t.payloads, Epochs: t.epochs,
 		Capacity: monitor, Transport: peers, Registerer: o.Registerer, Tasks: &n.taskSet, Repaired: n.repaired,
 		CompleteRemoval: n.prepareToReconfigure, Spool: bodies,
 	})
-	t.lifetime = t.runInBackground(t.catalog.Maintain, monitor.Run, epochs.Run, epochs.MaintainSamples, bodies.Run, t.coordinator.Run)
+	t.lifetime = t.runInBackground(t.catalog.Maintain, monitor.Run, t.epochs.Run, t.epochs.MaintainSamples, bodies.Run, t.coordinator.Run)
 	return t, nil
+}
+
+// checkRepairSpace keeps the repair of every blob, which precedes a change of the voters, from taking the space for publication.
+// A suspended task lacks that space anyway, and must not keep a node from voting or the members from changing.
+// Its blobs still leave free what the other tasks need to publish.
+func (t *runningTask) checkRepairSpace() error {
+	if t.reserve.IsSuspended() && t.payloads.GetSpace().AvailableBytes > t.reserve.GetLedgerBytes() {
+		return nil
+	}
+	return t.payloads.CheckWritable()
+}
+
+func (t *runningTask) getGeneration() (generation uint64, isServing bool) {
+	return t.ledger.GetView().Control.Generation, t.ledger.Replica.GetHealth().State == consensus.StateServing
 }
 
 // openCatalog returns the catalog store of a task in this node's list.
@@ -171,4 +179,61 @@ func (t *runningTask) publishAcceptedUpdates(ctx context.Context) error {
 	}
 	_, err := t.ledger.Flush(ctx, 0)
 	return err
+}
+
+// findOpenTask returns nil if record is nil, or not that of an open named task.
+func (n *Node) findOpenTask(record *ledgerpb.NamedTask) *runningTask {
+	for _, task := range *n.namedTasks.Load() {
+		if task.Number == record.GetNumber() {
+			return task
+		}
+	}
+	return nil
+}
+
+// ensureOpenTask returns the task of a record that this node's list has held.
+func (n *Node) ensureOpenTask(ctx context.Context, record *ledgerpb.NamedTask) (*runningTask, error) {
+	if task := n.findOpenTask(record); task != nil {
+		return task, nil
+	}
+	// followTaskList logs the error, which may concern another task.
+	_ = n.reconcileTasks(ctx)
+	if task := n.findOpenTask(record); task != nil {
+		return task, nil
+	}
+	return nil, api.NewProblem(api.CodeUnavailable, "task %q is not open on node %d", record.Name, n.options.NodeID)
+}
+
+func (n *Node) listOpenTasks() []*runningTask {
+	return append([]*runningTask{n.defaultTask}, *n.namedTasks.Load()...)
+}
+
+// ensureOpenTasks returns the default task and every task of list.
+func (n *Node) ensureOpenTasks(ctx context.Context, list *ledgerpb.TaskList) ([]*runningTask, error) {
+	tasks := []*runningTask{n.defaultTask}
+	for _, record := range list.Tasks {
+		task, err := n.ensureOpenTask(ctx, record)
+		if err != nil {
+			return nil, err
+		}
+		tasks = append(tasks, task)
+	}
+	return tasks, nil
+}
+
+// runOnAllTasks is runOnTasks for every task that was added before the call. The node need not be serving.
+func (n *Node) runOnAllTasks(ctx context.Context, run func(*runningTask, context.Context) error) error {
+	list, err := n.ledger.ReadTaskList(ctx)
+	if err != nil {
+		return err
+	}
+	tasks, err := n.ensureOpenTasks(ctx, list)
+	if err != nil {
+		return err
+	}
+	return runOnTasks(ctx, tasks, run)
+}
+
+func (n *Node) handleOpenTasks(ctx context.Context, _ uint64, _ []byte) ([]byte, error) {
+	return nil, n.runOnAllTasks(ctx, func(*runningTask, context.Context) error { return nil })
 }
