@@ -33,3 +33,12 @@ func Drain(channel <-chan struct{}) {
 	default:
 	}
 }
+
+// RepeatUntilSuccess calls attempt, with delay between two calls, until it succeeds or ctx ends. It returns the last error.
+func RepeatUntilSuccess(ctx context.Context, delay time.Duration, attempt func() error) error {
+	for {
+		if err := attempt(); err == nil || !Sleep(ctx, delay) {
+			return err
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/base/vfsutil"
 	"github.com/acfl/acfl/internal/cluster/consensus/store"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 )
@@ -181,11 +182,7 @@ func (r *Replica) discardStore(cause error) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	directory, err := fileSystem.OpenDir(r.options.Directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return vfsutil.SyncDirectory(fileSystem, r.options.Directory)
 }
 
 // reportDivergedStore raises an alarm for as long as a diverged store is kept.

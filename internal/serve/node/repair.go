@@ -31,8 +31,11 @@ func (n *Node) repairAfterStart(ctx context.Context) {
 	if n.hasNewDisk.Load() {
 		repairPayloads = (*runningTask).replaceLostPayloads
 	}
-	if repeatUntilSuccess(ctx, repairRetryInterval, func() error { return n.runOnAllTasks(ctx, repairPayloads) }) &&
-		repeatUntilSuccess(ctx, repairRetryInterval, func() error { return n.ensureBlobs(ctx, blob.GoalOwnShare) }) {
+	err := syncutil.RepeatUntilSuccess(ctx, repairRetryInterval, func() error { return n.runOnAllTasks(ctx, repairPayloads) })
+	if err != nil {
+		return
+	}
+	if syncutil.RepeatUntilSuccess(ctx, repairRetryInterval, func() error { return n.ensureBlobs(ctx, blob.GoalOwnShare) }) == nil {
 		close(n.repaired)
 	}
 }
@@ -46,7 +49,8 @@ func (n *Node) repairAfterRemovals(ctx context.Context) {
 			return
 		}
 		if len(view.Control.Voters) < voterCount {
-			repeatUntilSuccess(ctx, stallPollInterval, func() error {
+			// It fails only once ctx has ended, which ends the loop.
+			_ = syncutil.RepeatUntilSuccess(ctx, stallPollInterval, func() error {
 				if _, err := n.ledger.Replica.WaitForLeadership(ctx); err != nil {
 					return err
 				}
@@ -55,16 +59,6 @@ func (n *Node) repairAfterRemovals(ctx context.Context) {
 		}
 		voterCount = len(view.Control.Voters)
 	}
-}
-
-// repeatUntilSuccess returns false if ctx ends first.
-func repeatUntilSuccess(ctx context.Context, interval time.Duration, attempt func() error) bool {
-	for attempt() != nil {
-		if !syncutil.Sleep(ctx, interval) {
-			return false
-		}
-	}
-	return true
 }
 
 // replaceLostPayloads is publishEarlierPayloads. A stall can last until an operator acts, so the node meanwhile copies the waiting payloads.

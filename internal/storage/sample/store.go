@@ -18,6 +18,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/acfl/acfl/internal/base/vfsutil"
 	"github.com/acfl/acfl/internal/storage/sample/samplepb"
 )
 
@@ -216,9 +217,5 @@ func (s *Store) writeFile(body []byte) error {
 	if err := s.fs.Rename(temporaryPath, s.fs.PathJoin(s.directory, fileName)); err != nil {
 		return err
 	}
-	directory, err := s.fs.OpenDir(s.directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return vfsutil.SyncDirectory(s.fs, s.directory)
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/acfl/acfl/internal/base/vfsutil"
 )
 
 const (
@@ -104,7 +106,7 @@ func (s *Store) reclaimSegments() error {
 	if !hasRemovedFile {
 		return failures
 	}
-	return errors.Join(failures, syncDirectory(s.options.FS, s.options.Directory))
+	return errors.Join(failures, vfsutil.SyncDirectory(s.options.FS, s.options.Directory))
 }
 
 func (s *Store) sealSegment(g *segment) error {

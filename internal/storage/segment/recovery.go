@@ -8,34 +8,13 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/acfl/acfl/internal/base/vfsutil"
 )
 
 // maxConcurrentSyncs bounds the file descriptors and threads that recovery uses.
 const maxConcurrentSyncs = 64
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// createDirectory durably creates path and its missing ancestors.
-func createDirectory(fileSystem vfs.FS, path string) error {
-	parent := fileSystem.PathDir(path)
-	if _, err := fileSystem.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != path {
-		if err := createDirectory(fileSystem, parent); err != nil {
-			return err
-		}
-	}
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fileSystem, parent)
-}
 
 func (s *Store) isDirectoryAbsent() bool {
 	_, err := s.options.FS.Stat(s.options.Directory)
@@ -48,7 +27,7 @@ func (s *Store) recoverSegments() error {
 	if s.options.Directory == "" {
 		return errors.New("directory is not set")
 	}
-	if err := createDirectory(s.options.FS, s.options.Directory); errors.Is(err, syscall.ENOSPC) && s.isDirectoryAbsent() {
+	if err := vfsutil.CreateDirectory(s.options.FS, s.options.Directory); errors.Is(err, syscall.ENOSPC) && s.isDirectoryAbsent() {
 		s.lacksDirectory.Store(true)
 		return nil
 	} else if err != nil {
@@ -73,7 +52,7 @@ func (s *Store) recoverSegments() error {
 	if err := s.syncRecoveredSegments(); err != nil {
 		return err
 	}
-	return syncDirectory(s.options.FS, s.options.Directory)
+	return vfsutil.SyncDirectory(s.options.FS, s.options.Directory)
 }
 
 // syncRecoveredSegments makes the indexed records durable. After a process crash, they can exist in the page cache only.

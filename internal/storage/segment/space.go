@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/base/vfsutil"
 )
 
 const (
@@ -70,7 +71,7 @@ func (s *Store) checkSpace(size int64, addedCount int) error {
 }
 
 func (s *Store) refreshAvailableBytes() {
-	if s.lacksDirectory.Load() && createDirectory(s.options.FS, s.options.Directory) == nil {
+	if s.lacksDirectory.Load() && vfsutil.CreateDirectory(s.options.FS, s.options.Directory) == nil {
 		s.lacksDirectory.Store(false)
 	}
 	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
+	"github.com/acfl/acfl/internal/base/vfsutil"
 )
 
 // maxQueuedBytes limits the puts that are queued or being written. A larger put
@@ -259,7 +260,7 @@ func (w *writer) startSegment() (err error) {
 	}
 	w.active = started
 	w.file.resetFile(file)
-	return syncDirectory(s.options.FS, s.options.Directory)
+	return vfsutil.SyncDirectory(s.options.FS, s.options.Directory)
 }
 
 func (w *writer) sealActive() {

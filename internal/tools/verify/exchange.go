@@ -263,13 +263,3 @@ func retryUntilSuccess[Result any](ctx context.Context, r *Run, countCopies func
 }
 
 func countNoCopies(int) int { return 0 }
-
-// repeatUntilSuccess calls step, never concurrently, until it succeeds or ctx ends. It returns the last error.
-func repeatUntilSuccess(ctx context.Context, step func() error) error {
-	const retryDelay = 200 * time.Millisecond
-	for {
-		if err := step(); err == nil || !syncutil.Sleep(ctx, retryDelay) {
-			return err
-		}
-	}
-}

@@ -145,7 +145,7 @@ func (i *Injector) expectRepair(nodeIDs []uint64) {
 func (i *Injector) WaitForVoters(nodeIDs []uint64) error {
 	ctx, cancel := context.WithTimeout(i.run.runContext, i.run.options.RecoveryTimeout)
 	defer cancel()
-	return repeatUntilSuccess(ctx, func() error {
+	return syncutil.RepeatUntilSuccess(ctx, stepRetryDelay, func() error {
 		return errors.Join(ApplyToNodes(nodeIDs, i.restartExitedNode),
 			ApplyToNodes(nodeIDs, func(nodeID uint64) error { return i.checkVoter(ctx, nodeID) }))
 	})

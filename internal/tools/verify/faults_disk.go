@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/acfl/acfl/internal/base/vfsutil"
 )
 
 // modifyDisks calls modify on each node's data directory, and makes the result durable.
@@ -17,11 +19,7 @@ func (i *Injector) modifyDisks(nodeIDs []uint64, modify func(fs vfs.FS, director
 		if err := modify(fs, directory); err != nil {
 			return err
 		}
-		parent, err := fs.OpenDir(fs.PathDir(directory))
-		if err != nil {
-			return err
-		}
-		return errors.Join(parent.Sync(), parent.Close())
+		return vfsutil.SyncDirectory(fs, fs.PathDir(directory))
 	})
 }
 

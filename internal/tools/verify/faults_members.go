@@ -8,6 +8,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/base/syncutil"
 )
 
 // changeMembers repeats change, as an operator would, until the member list of every node at an endpoint satisfies isDone.
@@ -20,7 +21,7 @@ func (i *Injector) changeMembers(change func(*client.Admin, context.Context) err
 	}
 	ctx, cancel := context.WithTimeout(i.run.runContext, options.RecoveryTimeout)
 	defer cancel()
-	return repeatUntilSuccess(ctx, func() error {
+	return syncutil.RepeatUntilSuccess(ctx, stepRetryDelay, func() error {
 		changeErr := change(admin, ctx)
 		for index := range options.Endpoints {
 			status, err := i.run.readStatus(ctx, index)

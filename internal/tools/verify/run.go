@@ -12,7 +12,11 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/syncutil"
 )
+
+// stepRetryDelay separates the attempts of a step that must succeed once the cluster has recovered.
+const stepRetryDelay = 200 * time.Millisecond
 
 // Options configure a run.
 type Options struct {
@@ -146,7 +150,7 @@ func (r *Run) createTask(ctx context.Context) error {
 	defer cancel()
 	var rejection error
 	path := fmt.Sprintf("/v1/task?%s=%t", api.WithAudit, !r.options.OmitsAudit)
-	err := repeatUntilSuccess(ctx, func() error {
+	err := syncutil.RepeatUntilSuccess(ctx, stepRetryDelay, func() error {
 		endpointIndex := r.chooseReadyEndpoint()
 		_, err := r.sendRequest(ctx, endpointIndex, request{kind: RequestAdmin, method: http.MethodPut, path: path, body: r.workload.encodeTask(r.options.PrivacyWindowSeconds)})
 		if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Status < http.StatusInternalServerError {
@@ -220,7 +224,7 @@ func (r *Run) publishEpoch(ctx context.Context) error {
 func (r *Run) runFinalStep(description string, step func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(r.runContext, r.options.RecoveryTimeout)
 	defer cancel()
-	if err := repeatUntilSuccess(ctx, func() error { return step(ctx) }); err != nil {
+	if err := syncutil.RepeatUntilSuccess(ctx, stepRetryDelay, func() error { return step(ctx) }); err != nil {
 		r.recordHistory(func(history *History) {
 			history.RecoveryFailures = append(history.RecoveryFailures, fmt.Sprintf("%s within %v: %v", description, r.options.RecoveryTimeout, err))
 		})

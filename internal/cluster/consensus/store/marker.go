@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/acfl/acfl/internal/base/vfsutil"
 )
 
 // orderedMarkerFS makes the replacement of a Pebble marker atomic on a file system that reorders directory updates.
@@ -16,14 +18,14 @@ func (f orderedMarkerFS) Create(name string, category vfs.DiskWriteCategory) (vf
 	if !strings.HasPrefix(f.PathBase(name), "marker.") {
 		return f.FS.Create(name, category)
 	}
-	if err := syncAndClose(f.OpenDir(f.PathDir(name))); err != nil {
+	if err := vfsutil.SyncDirectory(f, f.PathDir(name)); err != nil {
 		return nil, err
 	}
 	file, err := f.FS.Create(name, category)
 	if err != nil {
 		return nil, err
 	}
-	if err := syncAndClose(f.OpenDir(f.PathDir(name))); err != nil {
+	if err := vfsutil.SyncDirectory(f, f.PathDir(name)); err != nil {
 		_ = file.Close() // The file is empty.
 		return nil, err
 	}

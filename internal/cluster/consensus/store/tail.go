@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
+
+	"github.com/acfl/acfl/internal/base/vfsutil"
 )
 
 const (
@@ -57,7 +59,7 @@ func verifyLogFiles(fileSystem vfs.FS, directory string) (hasBadChecksum bool, e
 	if err := syncAndClose(fileSystem.Create(fileSystem.PathJoin(directory, badChecksumFileName), vfs.WriteCategoryUnspecified)); err != nil {
 		return false, err
 	}
-	return true, syncAndClose(fileSystem.OpenDir(directory))
+	return true, vfsutil.SyncDirectory(fileSystem, directory)
 }
 
 func (s *Store) clearBadChecksum() error {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/acfl/acfl/internal/base/vfsutil"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 )
 
@@ -43,7 +44,7 @@ func (s *Store) openWatermark() (err error) {
 	return errors.Join(s.writeWatermark(math.MaxUint64), s.watermark.Sync())
 }
 
-func (s *Store) syncDirectory() error { return syncAndClose(s.fs.OpenDir(s.directory)) }
+func (s *Store) syncDirectory() error { return vfsutil.SyncDirectory(s.fs, s.directory) }
 
 func (s *Store) getWatermarkPath() string { return s.fs.PathJoin(s.directory, watermarkFileName) }
 
