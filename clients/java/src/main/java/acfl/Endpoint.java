@@ -21,6 +21,9 @@ final class Endpoint {
   private final SSLSocketFactory sslSocketFactory;
   // Null unless the last request has succeeded, or one is in progress.
   private ConnectionPool pool;
+  // Cleared once a reply has lacked "Connection: close". The JDK pools such a connection although
+  // the gateway closes it, and does not check it before a PUT.
+  private boolean confirmsClose = true;
 
   Endpoint(String address, String taskPath, Options options) {
     baseUrl = address.trim().replaceAll("/+$", "") + taskPath;
@@ -50,12 +53,16 @@ final class Endpoint {
         pool = new ConnectionPool(sslSocketFactory != null ? sslSocketFactory : secure.getSSLSocketFactory());
       }
       secure.setSSLSocketFactory(pool);
-    } else {
+    } else if (confirmsClose) {
       // No factory separates these connections in the platform's pool, and a new one needs no handshake.
       connection.setRequestProperty("Connection", "close");
     }
     ((HttpURLConnection) connection).setInstanceFollowRedirects(isStaticHost);
     return (HttpURLConnection) connection;
+  }
+
+  void recordReplyHeaders(Exchange reply) {
+    confirmsClose &= reply.getHeader("Connection").equalsIgnoreCase("close");
   }
 
   /** Keeps the connection of a successful request for the next one. */

@@ -116,6 +116,7 @@ final class Sender {
     HttpURLConnection connection = endpoints.get(0).createConnection(request.path());
     try (var exchange = new Exchange(connection, requestTimeout)) {
       retries.sendRequest(exchange, request, token);
+      endpoints.get(0).recordReplyHeaders(exchange);
       int status = exchange.getStatus();
       boolean hasRange = request.headers().containsKey("Range");
       if (status / 100 == 2 || (status == Exchange.HTTP_RANGE_NOT_SATISFIABLE && hasRange)) {

@@ -91,6 +91,43 @@ public final class SenderTest {
     }
   }
 
+  /** Replies with 204. It closes the connection if a request asks for that, but no reply says so. */
+  private static void serveWithoutConnectionHeader(ServerSocket server) throws IOException {
+    while (true) {
+      try (Socket connection = server.accept()) {
+        var lines = new BufferedReader(new InputStreamReader(connection.getInputStream(), StandardCharsets.ISO_8859_1));
+        boolean isLastRequest = false;
+        for (String line; (line = lines.readLine()) != null; ) {
+          isLastRequest |= line.equalsIgnoreCase("Connection: close");
+          if (line.isEmpty()) {
+            connection.getOutputStream().write("HTTP/1.1 204 No Content\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            if (isLastRequest) {
+              break;
+            }
+          }
+        }
+      }
+    }
+  }
+
+  @Test(timeout = 60_000)
+  public void uploadPassesGatewayThatClosesWithoutHeader() throws IOException {
+    try (var server = new ServerSocket(0, 1, LOOPBACK)) {
+      new Thread(new FutureTask<>(() -> {
+        serveWithoutConnectionHeader(server);
+        return null;
+      })).start();
+      var sender = new Sender(createOptions(server.getLocalPort()));
+      sender.sendRequest(new Request("GET", "/", Map.of(), null), Exchange::getStatus);
+      // Each attempt of an upload follows the query of its offset.
+      for (int index = 0; index < 3; index++) {
+        sender.sendRequest(new Request("POST", "/", Map.of(), new byte[0]), Exchange::getStatus);
+        var upload = new Request("PUT", "/", Map.of(), new byte[0]);
+        assertEquals(204, (int) sender.limitAttempts(1).sendRequest(upload, Exchange::getStatus));
+      }
+    }
+  }
+
   @Test(timeout = 60_000)
   public void interruptEndsBlockedWrite() throws Exception {
     try (var server = new ServerSocket(0, 1, LOOPBACK)) {
