@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -112,33 +113,58 @@ func TestBackupHasHeldUpdates(t *testing.T) {
 	})
 }
 
-// The backup's updates take several epochs, in which the clients keep uploading.
+// writeBackupUnderLoad uploads every marker from 3 on. The backup's flush takes several epochs, in which the uploads continue.
+func (c *testCluster) writeBackupUnderLoad(backupMarker int) []byte {
+	c.network.SetDelay(10*time.Millisecond, 10*time.Millisecond)
+	var backup bytes.Buffer
+	var writing sync.WaitGroup
+	for marker := 3; marker < testParameterCount; marker++ {
+		if c.contributeUpdate(1, marker%16, marker); marker == backupMarker {
+			writing.Go(func() { require.NoError(c, c.getCoordinator(3).WriteBackup(c.ctx, &backup)) })
+		}
+	}
+	writing.Wait()
+	return backup.Bytes()
+}
+
+// sumWorkingModels has a positive value at the marker of each applied update.
+func (c *testCluster) sumWorkingModels() []float32 {
+	sum := make([]float32, testParameterCount)
+	for _, group := range require.Value(c.getCoordinator(1).ListGroups(c.ctx)).Groups {
+		tensor.Axpy(1, c.readWorkingModel(group.ID), sum)
+	}
+	return sum
+}
+
 func TestBackupUnderLoadHasTheUpdatesOfExactlyItsClients(t *testing.T) {
-	runWithHeldUpdates(t, func(c *testCluster, _ [2]uint64) {
-		c.network.SetDelay(10*time.Millisecond, 10*time.Millisecond)
-		const firstMarker, backupMarker = 3, 20
-		var backup bytes.Buffer
-		var writing sync.WaitGroup
-		for marker := firstMarker; marker < testParameterCount; marker++ {
-			if c.contributeUpdate(1, marker%16, marker); marker == backupMarker {
-				writing.Go(func() { require.NoError(c, c.getCoordinator(3).WriteBackup(c.ctx, &backup)) })
+	var omittedCount uint64
+	for backupMarker := 13; backupMarker < 18; backupMarker++ {
+		runWithHeldUpdates(t, func(c *testCluster, _ [2]uint64) {
+			backup := c.writeBackupUnderLoad(backupMarker)
+			event := require.Value(c.tryReplace(backup, nil))
+			restored := c.replaceFromBackup(backup)
+			sum, absentCount := restored.sumWorkingModels(), 0
+			omittedCount += restored.getCoordinator(1).GetStatus().DiscardedUpdateCount
+			for marker, value := range sum {
+				_, err := restored.getCoordinator(1).GetLatestReceipt(c.ctx, fmt.Sprint("client", marker))
+				require.True(c, (err == nil) == (value > 0), "update %d has the weight %g, and its receipt the error %v", marker, value, err)
+				require.True(c, value > 0 || marker > backupMarker, "the backup lacks the earlier update %d", marker)
+				if value == 0 {
+					absentCount++
+					receipt := restored.contributeUpdate(1, marker%16, marker)
+					require.True(c, !receipt.Duplicate, "the resend of the absent update %d counts as a duplicate", marker)
+				}
 			}
-		}
-		writing.Wait()
-		require.Value(c.nodes[1].RestoreTask(c.ctx, "restored", &backup))
-		time.Sleep(2 * time.Second)
-		restored, sum := c.selectTask("restored"), make([]float32, testParameterCount)
-		restored.task = require.Value(restored.getCoordinator(1).GetTask(c.ctx))
-		groups := require.Value(restored.getCoordinator(1).ListGroups(c.ctx)).Groups
-		for _, group := range groups {
-			tensor.Axpy(1, restored.readWorkingModel(group.ID), sum)
-		}
-		require.True(c, sum[backupMarker] > 0 && sum[testParameterCount-1] == 0, "the backup has the updates %v", sum)
-		for marker, value := range sum {
-			_, err := restored.getCoordinator(1).GetLatestReceipt(c.ctx, fmt.Sprint("client", marker))
-			require.True(c, (err == nil) == (value > 0), "update %d has the weight %g, and its receipt the error %v", marker, value, err)
-		}
-	})
+			restored.flushEpoch(1)
+			resentSum := restored.sumWorkingModels()
+			require.True(c, slices.Min(resentSum) > 0, "after the resends, the restored task has the updates %v", resentSum)
+
+			expectedText := fmt.Appendf(nil, `"removed_update_count":%d}`, absentCount)
+			require.True(c, bytes.HasSuffix(event.Evidence, expectedText), "the original's evidence is %s, expected %s", event.Evidence, expectedText)
+			restored.replaceTask(backup, absentCount)
+		})
+	}
+	require.True(t, omittedCount > 0, "no backup omits an update of its epochs")
 }
 
 func TestErasureAppliesOnlyTheHeldUpdatesOfItsClientsGroup(t *testing.T) {

@@ -45,9 +45,9 @@ func (c *testCluster) replaceTask(backup []byte, expectedRemovedCount int) api.E
 	c.Helper()
 	event, err := c.tryReplace(backup, nil)
 	require.NoError(c, err)
-	var evidence map[string]int
+	var evidence map[string]any
 	require.NoError(c, json.Unmarshal(event.Evidence, &evidence))
-	require.True(c, evidence["removed_update_count"] == expectedRemovedCount, "the evidence is %s, expected %d removed updates", event.Evidence, expectedRemovedCount)
+	require.True(c, evidence["removed_update_count"] == float64(expectedRemovedCount), "the evidence is %s, expected %d removed updates", event.Evidence, expectedRemovedCount)
 	return event
 }
 
