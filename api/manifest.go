@@ -129,13 +129,11 @@ func (m *Manifest) Validate() error {
 // GetParentLocale returns tag without its last subtag. The parent of a language is "".
 func GetParentLocale(tag string) string { return tag[:max(strings.LastIndexByte(tag, '-'), 0)] }
 
-// ListLocaleGroups returns the IDs of the groups for the longest prefix of the language tag locale that m lists,
-// and then those of the other groups, since a device's text can be of another language than its locale.
+// ListLocaleGroups returns the IDs of the groups for the longest prefix of the language tag locale that m lists.
 func (m *Manifest) ListLocaleGroups(locale string) []uint64 {
 	key := strings.ToLower(strings.ReplaceAll(locale, "_", "-"))
 	for key != "" && m.Locales[key] == nil {
 		key = GetParentLocale(key)
 	}
-	isListed := func(id uint64) bool { return slices.Contains(m.Locales[key], id) }
-	return slices.Concat(m.Locales[key], slices.DeleteFunc(slices.Clone(m.Locales[""]), isListed))
+	return m.Locales[key]
 }

@@ -208,21 +208,32 @@ func (s *selector) decodeModel(body []byte, frozen map[string]Tensor) (*Model, e
 	return &Model{Parameters: parameters, Frozen: frozen, Shapes: listShapes(s.state.Tensors)}, nil
 }
 
-// listCandidates also returns the ID of the incumbent's group or its successor, which is the last candidate unless it is an earlier one.
-func (s *selector) listCandidates(manifest *api.Manifest) (candidates []*api.PublishedGroup, ownGroup uint64) {
-	ids := manifest.ListLocaleGroups(s.options.Locale)
-	ids = ids[:min(len(ids), cmp.Or(s.options.MaxCandidates, DefaultMaxCandidates))]
-	if incumbent := s.state.Incumbent; incumbent != nil {
-		if ownGroup = cmp.Or(manifest.Successors[incumbent.ID], incumbent.ID); !slices.Contains(ids, ownGroup) {
-			ids = append(ids, ownGroup)
+// listOtherGroups returns the first groups of other locales, for the slots that the device's locale leaves unused.
+// Its text can be of another language.
+func listOtherGroups(manifest *api.Manifest, localeGroups []uint64, maxCount int) []uint64 {
+	ids := slices.DeleteFunc(slices.Clone(manifest.Locales[""]), func(id uint64) bool { return slices.Contains(localeGroups, id) })
+	return ids[:min(len(ids), maxCount-len(localeGroups))]
+}
+
+// listCandidates also returns the next selectionState.Tried. The last candidate is ownGroup, unless it is an earlier one.
+func (s *selector) listCandidates(manifest *api.Manifest, ownGroup uint64) (candidates []*api.PublishedGroup, tried []string) {
+	ids, maxCount := manifest.ListLocaleGroups(s.options.Locale), cmp.Or(s.options.MaxCandidates, DefaultMaxCandidates)
+	ids = slices.Clone(ids[:min(len(ids), maxCount)])
+	// Such a group is tried once. Each of its later models would cost a download, and rarely win.
+	for _, id := range listOtherGroups(manifest, ids, maxCount) {
+		if tried = append(tried, fmt.Sprint(id)); !slices.Contains(s.state.Tried, fmt.Sprint(id)) {
+			ids = append(ids, id)
 		}
+	}
+	if !slices.Contains(ids, ownGroup) {
+		ids = append(ids, ownGroup)
 	}
 	for _, id := range ids {
 		if group := manifest.FindGroup(id); group != nil {
-			candidates = append(candidates, group)
+			candidates, tried = append(candidates, group), append(tried, group.Model.SHA256)
 		}
 	}
-	return candidates, ownGroup
+	return candidates, tried
 }
 
 // offer is a downloaded candidate.
@@ -234,7 +245,12 @@ type offer struct {
 }
 
 func (s *selector) selectCandidate(ctx context.Context, manifest *api.Manifest) (*Selection, error) {
-	candidates, ownGroup := s.listCandidates(manifest)
+	// The incumbent's group or its successor. No group has the ID 0.
+	var ownGroup uint64
+	if incumbent := s.state.Incumbent; incumbent != nil {
+		ownGroup = cmp.Or(manifest.Successors[incumbent.ID], incumbent.ID)
+	}
+	candidates, tried := s.listCandidates(manifest, ownGroup)
 	if !slices.ContainsFunc(candidates, s.isUntried) {
 		return s.getSelection(), nil
 	}
@@ -250,9 +266,8 @@ func (s *selector) selectCandidate(ctx context.Context, manifest *api.Manifest) 
 		return nil, err
 	}
 	best := offer{loss: math.Inf(1)}
-	var digests []string
 	for _, group := range candidates {
-		if digests = append(digests, group.Model.SHA256); !s.isUntried(group) || s.isIncumbent(group) {
+		if !s.isUntried(group) || s.isIncumbent(group) {
 			continue
 		}
 		next, err := s.downloadOffer(ctx, group)
@@ -269,7 +284,7 @@ func (s *selector) selectCandidate(ctx context.Context, manifest *api.Manifest) 
 	}
 	losses := map[api.ModelSource]float64{api.SourceOffer: best.loss, api.SourceIncumbent: incumbentLoss, api.SourceInitial: initialLoss}
 	source, excess := api.SelectModel(losses, s.state.Excess)
-	if s.state.Excess, s.state.Tried = excess, digests; source == api.SourceOffer {
+	if s.state.Excess, s.state.Tried = excess, tried; source == api.SourceOffer {
 		return s.deployOffer(best)
 	}
 	if source == api.SourceInitial {

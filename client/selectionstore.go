@@ -35,7 +35,8 @@ type selectionState struct {
 	// Incumbent is nil for the initial model. Excess is the second result of api.SelectModel.
 	Incumbent *api.PublishedGroup `json:"incumbent,omitempty"`
 	Excess    float64             `json:"excess"`
-	// Tried has the SHA-256 of the candidates that the incumbent was last compared with.
+	// Tried has the SHA-256 of the candidates that the incumbent was last compared with,
+	// and the decimal IDs of the groups of other locales that it was ever compared with.
 	Tried []string `json:"tried"`
 }
 

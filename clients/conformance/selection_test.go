@@ -127,6 +127,16 @@ func checkOtherLanguage(h *staticHost) {
 	h.publishModels(1, 2, 3, 4, 0.5)
 	h.requireSelection("NaN", "served 2 2.00 1")
 	h.requireSelection("4", "served 3 3.00 5")
+	// Of those, only the device's own group has its later models tried.
+	h.killDriver()
+	h.publishModels(4, 2, 3.5, 4, 0.5)
+	h.requireSelection("4", "served 3 3.50 3")
+	h.publishModels(4.25, 2, 3.5, 4, 0.5)
+	h.requireSelection("4", "incumbent 3 3.50 0")
+	// A group that takes a slot later is tried then.
+	h.manifest.Locales["de"] = []uint64{2}
+	h.publishModels(4.25, 2, 3.5, 4, 0.5)
+	h.requireSelection("4", "served 4 4.00 3")
 }
 
 // checkWrongURL requires that a status that would not change fails at once, and names the URL.

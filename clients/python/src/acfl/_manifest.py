@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -82,12 +82,22 @@ class Manifest:
     def find_successor(self, group: int) -> int:
         return self.successors.get(group, group)
 
-    def list_candidates(self, locale: str, max_count: int, own_group: int | None) -> list[Group]:
-        """Return the first groups of locale's longest listed prefix and of "", then own_group."""
+    def list_candidates(
+        self, locale: str, max_count: int, own_group: int | None, tried: Collection[str]
+    ) -> tuple[list[Group], list[str]]:
+        """Return the candidates, and the next value of tried.
+
+        Groups of other locales fill the unused slots, since the device's text can be of another
+        language. Each is tried once: its later models would cost downloads, and rarely win.
+        """
         key = locale.lower().replace("_", "-")
         while key not in self.locales:
             key = key.rpartition("-")[0]
-        candidates = list(dict.fromkeys(self.locales[key] + self.locales[""]))[:max_count]
+        candidates = self.locales[key][:max_count]
+        others = [group for group in self.locales[""] if group not in candidates]
+        others = others[: max_count - len(candidates)]
+        candidates += [group for group in others if str(group.id) not in tried]
         if own_group in self.groups and self.groups[own_group] not in candidates:
             candidates.append(self.groups[own_group])
-        return candidates
+        digests = [group.model.sha256 for group in candidates]
+        return candidates, digests + [str(group.id) for group in others]

@@ -5,7 +5,8 @@ incumbent, whose fingerprints are their SHA-256, and these rows:
 
     manifest     the newest manifest that the device has seen
     incumbent    JSON of the incumbent's group, entry, sha256 and excess; absent without one
-    tried        JSON list of the SHA-256 of the candidates of the last decision
+    tried        JSON list of the SHA-256 of the candidates of the last decision, and of the
+                 decimal IDs of the groups of other locales that it or an earlier one has tried
 """
 
 import hashlib
@@ -131,7 +132,9 @@ def _decide_model(
 
     incumbent = store.incumbent
     own_group = store.manifest.find_successor(incumbent.group) if incumbent else None
-    candidates = store.manifest.list_candidates(locale, max_candidates, own_group)
+    candidates, tried = store.manifest.list_candidates(
+        locale, max_candidates, own_group, store.tried
+    )
     if all(group.model.sha256 in store.tried for group in candidates):
         return
     known = {*store.tried, incumbent.sha256 if incumbent else None}
@@ -150,7 +153,6 @@ def _decide_model(
         if is_eligible and loss < losses.get("served", math.inf):
             offer, losses["served"] = (group, body), loss
     source, excess = select_source(losses, incumbent.excess if incumbent else 1.0)
-    tried = [group.model.sha256 for group in candidates]
     if offer is not None and source == "served":
         store.deploy_group(*offer, excess, tried)
     elif incumbent is not None and source == "incumbent":

@@ -39,6 +39,9 @@ final class Manifest {
     }
   }
 
+  /** tried is the next value of SelectionStore.State.tried. */
+  record Candidates(List<Group> groups, List<String> tried) {}
+
   // Has only the ID and the tensors.
   final Task task;
   final long sequence;
@@ -85,25 +88,37 @@ final class Manifest {
     return successors.hasField(key) ? successors.getField(key, Long.class) : groupId;
   }
 
-  /** Returns up to maxCount groups, first those of locale, which may be null, and then the group ownId. */
-  List<Group> listCandidates(Locale locale, int maxCount, long ownId) throws InvalidDataException {
+  /**
+   * Lists up to maxCount groups for locale, which may be null, and then the group ownId. Groups of
+   * other locales fill the unused slots, since the device's text can be of another language. Each
+   * is tried once: its later models would cost downloads, and rarely win.
+   */
+  Candidates listCandidates(Locale locale, int maxCount, long ownId, List<String> tried) throws InvalidDataException {
     JsonObject locales = json.getObject("locales");
     String key = locale == null ? "" : locale.toLanguageTag().toLowerCase(Locale.ROOT);
     while (!key.isEmpty() && !locales.hasField(key)) {
       key = key.substring(0, Math.max(0, key.lastIndexOf('-')));
     }
-    Set<Long> ids = new LinkedHashSet<>();
-    for (String tag : new String[] {key, ""}) {
-      for (long id : locales.getList(tag, Long.class)) {
-        if (ids.size() < maxCount) {
-          ids.add(id);
-        }
+    Set<Long> ids = new LinkedHashSet<>(limitSize(locales.getList(key, Long.class), maxCount));
+    List<Long> otherIds = new ArrayList<>(locales.getList("", Long.class));
+    otherIds.removeAll(ids);
+    var candidates = new Candidates(new ArrayList<>(), new ArrayList<>());
+    for (Long id : limitSize(otherIds, maxCount - ids.size())) {
+      candidates.tried.add(id.toString());
+      if (!tried.contains(id.toString())) {
+        ids.add(id);
       }
     }
     ids.add(ownId);
     ids.retainAll(groups.keySet());
-    List<Group> candidates = new ArrayList<>();
-    ids.forEach(id -> candidates.add(groups.get(id)));
+    for (Long id : ids) {
+      candidates.groups.add(groups.get(id));
+      candidates.tried.add(groups.get(id).model.sha256);
+    }
     return candidates;
+  }
+
+  private static List<Long> limitSize(List<Long> ids, int maxCount) {
+    return ids.subList(0, Math.min(maxCount, ids.size()));
   }
 }

@@ -7,10 +7,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -146,7 +144,7 @@ public final class ModelSelector implements Closeable {
               && stored.manifest().task.id().equals(manifest.task.id())
               && !stored.isWithdrawnBy(manifest)
               && (incumbent == null || store.findBody(incumbent.model()) != null);
-      state = isValid ? new State(manifest, incumbent, stored.excess(), stored.triedDigests()) : State.createInitial(manifest);
+      state = isValid ? new State(manifest, incumbent, stored.excess(), stored.tried()) : State.createInitial(manifest);
     }
 
     PublishedModel getStoredModel() throws IOException {
@@ -156,24 +154,22 @@ public final class ModelSelector implements Closeable {
     PublishedModel selectModel(ToDoubleFunction<PublishedModel> lossFunction) throws IOException {
       Manifest.Group incumbent = state.incumbent();
       long ownId = incumbent == null ? 0 : manifest.findSuccessor(incumbent.id());
-      List<Manifest.Group> candidates = manifest.listCandidates(locale, maxCandidateCount, ownId);
-      List<String> digests = new ArrayList<>();
-      candidates.forEach(group -> digests.add(group.model().sha256()));
-      if (state.triedDigests().containsAll(digests)) {
+      Manifest.Candidates candidates = manifest.listCandidates(locale, maxCandidateCount, ownId, state.tried());
+      if (candidates.groups().stream().allMatch(this::isTried)) {
         return getStoredModel();
       }
       Map<ModelSource, Double> losses = new EnumMap<>(ModelSource.class);
       losses.put(ModelSource.INITIAL, computeLoss(lossFunction, null, ModelSource.INITIAL));
       if (!Double.isFinite(losses.get(ModelSource.INITIAL))) {
-        Manifest.Group first = candidates.get(0);
+        Manifest.Group first = candidates.groups().get(0);
         ModelSource source = isIncumbent(first) ? ModelSource.INCUMBENT : ModelSource.SERVED;
         return deployModel(new State(manifest, first, 1, Collections.emptyList()), source);
       }
       double incumbentLoss = incumbent == null ? Double.NaN : computeLoss(lossFunction, incumbent, ModelSource.INCUMBENT);
       losses.put(ModelSource.INCUMBENT, incumbentLoss);
       Manifest.Group offer = null;
-      for (Manifest.Group group : candidates) {
-        if (!isIncumbent(group) && !state.triedDigests().contains(group.model().sha256())) {
+      for (Manifest.Group group : candidates.groups()) {
+        if (!isIncumbent(group) && !isTried(group)) {
           double loss = computeLoss(lossFunction, group, ModelSource.SERVED);
           // The device rule tolerates a slightly higher loss only for the next model of the same group.
           boolean isEligible = group.id() == ownId || !Double.isFinite(incumbentLoss) || loss < incumbentLoss;
@@ -186,7 +182,11 @@ public final class ModelSelector implements Closeable {
       DeviceRule rule = DeviceRule.selectModel(losses, state.excess());
       Manifest.Group selected =
           rule.source() == ModelSource.SERVED ? offer : rule.source() == ModelSource.INCUMBENT ? incumbent : null;
-      return deployModel(new State(manifest, selected, rule.excess(), digests), rule.source());
+      return deployModel(new State(manifest, selected, rule.excess(), candidates.tried()), rule.source());
+    }
+
+    private boolean isTried(Manifest.Group group) {
+      return state.tried().contains(group.model().sha256());
     }
 
     private boolean isIncumbent(Manifest.Group group) {

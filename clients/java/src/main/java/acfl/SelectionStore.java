@@ -21,9 +21,10 @@ record SelectionStore(StateDirectory directory, Sender sender) {
 
   /**
    * @param incumbent null for the initial model
-   * @param triedDigests the models that the last selection has compared
+   * @param tried the digests of the models that the last selection has compared, and the decimal
+   *     IDs of the groups of other locales that it or an earlier one has
    */
-  record State(Manifest manifest, Manifest.Group incumbent, double excess, List<String> triedDigests) {
+  record State(Manifest manifest, Manifest.Group incumbent, double excess, List<String> tried) {
     static State createInitial(Manifest manifest) {
       return new State(manifest, null, 1, Collections.emptyList());
     }
@@ -55,10 +56,10 @@ record SelectionStore(StateDirectory directory, Sender sender) {
 
   /** Replaces the state unless it is unchanged. */
   void saveState(State state) {
-    var digests = new StringJoiner(",", "[", "]");
-    state.triedDigests.forEach(digest -> digests.add(Json.quoteString(digest)));
+    var tried = new StringJoiner(",", "[", "]");
+    state.tried.forEach(item -> tried.add(Json.quoteString(item)));
     String incumbent = state.incumbent == null ? "null" : state.incumbent.encodeJson();
-    String line = "{\"incumbent\":" + incumbent + ",\"excess\":" + state.excess + ",\"tried\":" + digests + "}\n";
+    String line = "{\"incumbent\":" + incumbent + ",\"excess\":" + state.excess + ",\"tried\":" + tried + "}\n";
     byte[] lineBytes = line.getBytes(StandardCharsets.UTF_8);
     byte[] body = Bytes.allocateBuffer(lineBytes.length + state.manifest.body.length)
         .put(lineBytes).put(state.manifest.body).array();
