@@ -37,9 +37,7 @@ func TestEmptyNodeWithOtherAuthRulesDoesNotServe(t *testing.T) {
 		restartNode()
 		require.NoError(t, c.nodes[2].CheckReady())
 
-		options := c.options[2]
-		options.FS = vfs.NewMem()
-		c.options[2] = options
+		c.configureNode(2, func(options *Options) { options.FS = vfs.NewMem() })
 		for range 2 {
 			restartNode()
 			require.ErrorContains(t, c.nodes[2].CheckReady(), "recovering")

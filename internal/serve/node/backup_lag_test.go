@@ -21,7 +21,7 @@ func TestFollowersFinishBackupsIfRoundTripExceedsPauseBetweenEpochs(t *testing.T
 		c := newCluster(t, testNodeCount)
 		var isDiskSlow atomic.Bool
 		defer isDiskSlow.Store(false)
-		for id, options := range c.options {
+		c.configureNodes(func(options *Options) {
 			options.EpochInterval = 100 * time.Millisecond
 			options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if operation.Kind == errorfs.OpFileSyncData && isDiskSlow.Load() {
@@ -29,8 +29,7 @@ func TestFollowersFinishBackupsIfRoundTripExceedsPauseBetweenEpochs(t *testing.T
 				}
 				return nil
 			}))
-			c.options[id] = options
-		}
+		})
 		c.formatNodes()
 		c.startNodes()
 		c.createTask("w")
@@ -48,10 +47,7 @@ func TestFollowersFinishBackupsIfRoundTripExceedsPauseBetweenEpochs(t *testing.T
 func TestBackupFinishesIfItsFirstWriteOutlastsSeveralEpochs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
-		for id, options := range c.options {
-			options.EpochInterval = 100 * time.Millisecond
-			c.options[id] = options
-		}
+		c.configureNodes(func(options *Options) { options.EpochInterval = 100 * time.Millisecond })
 		c.formatNodes()
 		c.startNodes()
 		c.createTask("w")

@@ -3,10 +3,8 @@ package node
 import (
 	"bytes"
 	"context"
-	"io"
 	"maps"
 	"testing"
-	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -77,10 +75,4 @@ func TestBackupSucceedsAfterDiscardOfLostCheckpointCentroid(t *testing.T) {
 		err := c.tryBackup()
 		require.True(c, err == nil, "the backup has the error %v after a discard with the error %v", err, discardErr)
 	})
-}
-
-func (c *testCluster) tryBackup() error {
-	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
-	defer cancel()
-	return c.getCoordinator(1).WriteBackup(ctx, io.Discard)
 }

@@ -75,6 +75,19 @@ func newCluster(t *testing.T, nodeCount uint64) *testCluster {
 	return c
 }
 
+// configureNode changes the options of the node's next start.
+func (c *testCluster) configureNode(id uint64, configure func(*Options)) {
+	options := c.options[id]
+	configure(&options)
+	c.options[id] = options
+}
+
+func (c *testCluster) configureNodes(configure func(*Options)) {
+	for id := range c.options {
+		c.configureNode(id, configure)
+	}
+}
+
 func (c *testCluster) formatNodes() {
 	for _, options := range c.options {
 		require.NoError(c, Format(options))
@@ -195,4 +208,34 @@ func (c *testCluster) readServedModel(group uint64) []float32 {
 func (c *testCluster) readWorkingModel(group uint64) []float32 {
 	c.Helper()
 	return c.decodeModel(c.getCoordinator(2).GetWorkingModel(c.ctx, group))
+}
+
+func (c *testCluster) tryFlush(request api.FlushRequest) error {
+	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+	defer cancel()
+	_, err := c.getCoordinator(1).Flush(ctx, request)
+	return err
+}
+
+func (c *testCluster) tryOperation(operation api.Operation) error {
+	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+	defer cancel()
+	_, err := c.getCoordinator(1).Operate(ctx, operation)
+	return err
+}
+
+// listNodes returns the leader and the two followers.
+func (c *smallDiskCluster) listNodes() (leader, first, second uint64) {
+	leader = c.getCoordinator(1).GetStatus().LeaderID
+	return leader, leader%testNodeCount + 1, (leader+1)%testNodeCount + 1
+}
+
+// findLiveGroup returns the zero value if id is not live.
+func (c *testCluster) findLiveGroup(id uint64) api.Group {
+	for _, group := range require.Value(c.getCoordinator(3).ListGroups(c.ctx)).Groups {
+		if group.ID == id {
+			return group
+		}
+	}
+	return api.Group{}
 }

@@ -19,10 +19,7 @@ const concurrentFlushDuration = 10 * time.Second
 func runWithConcurrentFlushes(t *testing.T, test func(ctx context.Context, c *testCluster, leaderID uint64)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
-		for id, options := range c.options {
-			options.EpochInterval = time.Second
-			c.options[id] = options
-		}
+		c.configureNodes(func(options *Options) { options.EpochInterval = time.Second })
 		c.formatNodes()
 		c.startNodes()
 		c.createTask("w")

@@ -54,11 +54,10 @@ func (c resettingConnection) Read(buffer []byte) (int, error) {
 func TestConnectionResetsOfOneFollowerDoNotStallPublication(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, networks := newCluster(t, testNodeCount), map[uint64]*resettingNetwork{}
-		for id, options := range c.options {
-			networks[id] = &resettingNetwork{Network: options.Network}
-			options.Network = networks[id]
-			c.options[id] = options
-		}
+		c.configureNodes(func(options *Options) {
+			networks[options.NodeID] = &resettingNetwork{Network: options.Network}
+			options.Network = networks[options.NodeID]
+		})
 		c.formatNodes()
 		c.startNodes()
 		c.createTask("w")

@@ -15,9 +15,7 @@ import (
 func (c *testCluster) replaceDisks(ids ...uint64) {
 	for _, id := range ids {
 		c.stopNode(id)
-		options := c.options[id]
-		options.FS = vfs.NewMem()
-		c.options[id] = options
+		c.configureNode(id, func(options *Options) { options.FS = vfs.NewMem() })
 		c.startNode(id)
 	}
 	for _, id := range ids {

@@ -20,15 +20,14 @@ import (
 // startClusterWithSlowPayloads has a task of largeParameterCount, whose payloads take writeDuration to store.
 func startClusterWithSlowPayloads(t *testing.T, writeDuration time.Duration) *testCluster {
 	c := newCluster(t, testNodeCount)
-	for id, options := range c.options {
+	c.configureNodes(func(options *Options) {
 		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, payloadDirectory) {
 				time.Sleep(writeDuration)
 			}
 			return nil
 		}))
-		c.options[id] = options
-	}
+	})
 	c.formatNodes()
 	c.startNodes()
 	var err error
@@ -80,10 +79,7 @@ func TestLoopOfOperatorCommandsFencesNoLargeUpload(t *testing.T) {
 func TestLargeTaskIsBackedUpUnderShortInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
-		for id, options := range c.options {
-			options.EpochInterval = 100 * time.Millisecond
-			c.options[id] = options
-		}
+		c.configureNodes(func(options *Options) { options.EpochInterval = 100 * time.Millisecond })
 		c.formatNodes()
 		c.startNodes()
 		_, _, err := c.getCoordinator(1).CreateTask(c.ctx, encodePrivateTask(largeParameterCount, nil))
@@ -99,10 +95,7 @@ func TestLargeTaskIsBackedUpUnderShortInterval(t *testing.T) {
 func TestBackupFinishesIfIntervalBarelyExceedsMinEpochDuration(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
-		for id, options := range c.options {
-			options.EpochInterval = 510 * time.Millisecond
-			c.options[id] = options
-		}
+		c.configureNodes(func(options *Options) { options.EpochInterval = 510 * time.Millisecond })
 		c.formatNodes()
 		c.startNodes()
 		_, _, err := c.getCoordinator(1).CreateTask(c.ctx, encodePrivateTask(1<<19, nil))

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -23,12 +22,6 @@ func (c *testCluster) uploadDistinctSignature() (group uint64, signatureBytes []
 	receipt := c.sendUpload(1, api.UploadRequest{ClientID: "alice", Sequence: 1, Ticket: reply.Ticket, ExampleCount: 1, Body: builder.Encode()})
 	c.flushEpoch(1)
 	return receipt.Group, require.Value(binary.Append(nil, binary.LittleEndian, signature))
-}
-
-func (c *testCluster) isInBackup(data []byte) bool {
-	var backup bytes.Buffer
-	require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &backup))
-	return bytes.Contains(backup.Bytes(), data)
 }
 
 func TestErasureRemovesSignatureOfOnlyClient(t *testing.T) {

@@ -87,10 +87,7 @@ func (c *testCluster) proposeErasure(clientID string) {
 func TestLaterBackupHoldsNothingOfAnErasedOutlier(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
-		for id, options := range c.options {
-			options.Grouping.InitialSeeds, options.Grouping.SpareSeeds = 1, 0
-			c.options[id] = options
-		}
+		c.configureNodes(func(options *Options) { options.Grouping.InitialSeeds, options.Grouping.SpareSeeds = 1, 0 })
 		c.formatNodes()
 		c.startNodes()
 		c.createTask("w")

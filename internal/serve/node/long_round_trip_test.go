@@ -15,10 +15,9 @@ func TestClusterWithLongRoundTripsSurvivesLossOfLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, configs := newCluster(t, testNodeCount), storetest.GenerateTLSConfigs(t, testNodeCount)
 		c.network.SetDelay(roundTripTime/2, roundTripTime/2)
-		for id, options := range c.options {
-			options.ElectionTimeout, options.PeerTLS = 5*roundTripTime, configs[id]
-			c.options[id] = options
-		}
+		c.configureNodes(func(options *Options) {
+			options.ElectionTimeout, options.PeerTLS = 5*roundTripTime, configs[options.NodeID]
+		})
 		c.formatNodes()
 		c.startNodes()
 		time.Sleep(time.Minute)

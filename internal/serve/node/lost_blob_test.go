@@ -44,13 +44,6 @@ func (c *testCluster) stallByLostBuffer() (group, epoch uint64, restoreBlob func
 	return group, c.getCoordinator(1).Ledger.GetView().Control.Sealed.Epoch, restoreBlob
 }
 
-func (c *testCluster) tryFlush(request api.FlushRequest) error {
-	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
-	defer cancel()
-	_, err := c.getCoordinator(1).Flush(ctx, request)
-	return err
-}
-
 // The stopped voter may hold the last copy, and here a copy returns.
 func TestDiscardIsRefusedWhileVoterIsDown(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
@@ -157,13 +150,6 @@ func (c *testCluster) restartWithoutBlob(digest []byte) {
 	c.stopNodes()
 	c.corruptBlobCopies(data)
 	c.startNodes()
-}
-
-func (c *testCluster) tryOperation(operation api.Operation) error {
-	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
-	defer cancel()
-	_, err := c.getCoordinator(1).Operate(ctx, operation)
-	return err
 }
 
 func (c *testCluster) discardNextEpoch() error {

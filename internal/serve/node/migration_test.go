@@ -35,18 +35,13 @@ func readManifest(release string) (manifest fixtureManifest) {
 // newFixtureCluster returns stopped nodes with the data directories of release, on disks that can crash.
 func newFixtureCluster(t *testing.T, release string) *testCluster {
 	c := newCluster(t, fixtureNodeCount)
-	for id, options := range c.options {
-		options.FS, options.TicketLifetime = vfs.NewCrashableMem(), time.Hour
-		c.options[id] = options
-	}
+	c.configureNodes(func(options *Options) { options.FS, options.TicketLifetime = vfs.NewCrashableMem(), time.Hour })
 	c.extractDataDirectories(filepath.Join("testdata", release, fixtureDataFile))
 	return c
 }
 
 func (c *testCluster) replaceDisk(id uint64, disk vfs.FS) {
-	options := c.options[id]
-	options.FS = disk
-	c.options[id] = options
+	c.configureNode(id, func(options *Options) { options.FS = disk })
 }
 
 func (c *testCluster) startSomeNodes(ids ...uint64) {

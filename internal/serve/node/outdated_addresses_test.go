@@ -15,10 +15,7 @@ import (
 func TestEmptyNodeRejoinsWithTLSOnceOneConfiguredAddressIsCurrent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, configs := newCluster(t, testNodeCount), storetest.GenerateTLSConfigs(t, testNodeCount)
-		for id, options := range c.options {
-			options.PeerTLS = configs[id]
-			c.options[id] = options
-		}
+		c.configureNodes(func(options *Options) { options.PeerTLS = configs[options.NodeID] })
 		c.formatNodes()
 		c.startNodes()
 		c.createTask("w")

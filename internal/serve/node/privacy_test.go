@@ -35,10 +35,7 @@ func encodePrivateTask(parameterCount int, options *api.PrivacyOptions) []byte {
 func runWithPrivateCluster(t *testing.T, groupCount int, privacy api.PrivacyOptions, test func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
-		for id, options := range c.options {
-			options.Grouping.InitialSeeds = groupCount
-			c.options[id] = options
-		}
+		c.configureNodes(func(options *Options) { options.Grouping.InitialSeeds = groupCount })
 		c.formatNodes()
 		c.startNodes()
 		var err error
@@ -58,15 +55,6 @@ func (c *testCluster) uploadWithSequence(nodeID uint64, marker int, sequence uin
 	request := c.prepareUpload(nodeID, 0, marker)
 	request.Sequence = sequence
 	return c.getCoordinator(nodeID).Upload(c.ctx, request)
-}
-
-// replaceFromBackup stops the cluster, and returns a new one with backup.
-func (c *testCluster) replaceFromBackup(backup []byte) *testCluster {
-	c.stopNodes()
-	restored := startCluster(c.T)
-	restored.task = c.task
-	require.Value(restored.getCoordinator(1).Restore(c.ctx, bytes.NewReader(backup)))
-	return restored
 }
 
 const privateMomentum = 0.87

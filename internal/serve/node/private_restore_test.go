@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,12 +9,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
-
-func (c *testCluster) writeBackupBytes() []byte {
-	var backup bytes.Buffer
-	require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &backup))
-	return backup.Bytes()
-}
 
 func TestPrivateRestoreKeepsAcknowledgedUpdates(t *testing.T) {
 	for _, isMerged := range []bool{false, true} {

@@ -54,10 +54,7 @@ func (c *testCluster) expectAllMethodsRefused(caller *transport.Transport, expec
 func TestReplacedMachineCannotReadData(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, configs := newCluster(t, testNodeCount), storetest.GenerateTLSConfigs(t, testNodeCount)
-		for id, options := range c.options {
-			options.PeerTLS = configs[id]
-			c.options[id] = options
-		}
+		c.configureNodes(func(options *Options) { options.PeerTLS = configs[options.NodeID] })
 		former, replacement := c.options[3], c.options[3]
 		replacement.FS, replacement.Network, replacement.PeerListenAddress = vfs.NewMem(), c.network.GetHost("spare"), "spare:1"
 		replacement.PeerTLS = storetest.GenerateTLSConfig(t, configs[1].RootCAs, 3)

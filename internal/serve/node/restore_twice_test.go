@@ -29,9 +29,7 @@ func TestRestoreWithEarlierClockContinuesAboveDeletedTask(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		var backup bytes.Buffer
 		require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &backup))
-		options := c.options[2]
-		options.Now = func() time.Time { return time.Now().Add(time.Hour) }
-		c.options[2] = options
+		c.configureNode(2, func(options *Options) { options.Now = func() time.Time { return time.Now().Add(time.Hour) } })
 		c.stopNode(2)
 		c.startNode(2)
 		time.Sleep(startupDuration)

@@ -30,9 +30,7 @@ func (c *smallDiskCluster) injectRandomFaults(random *rand.Rand, faultCount int,
 		case 0:
 			c.stopNode(nodeID)
 			time.Sleep(duration)
-			options := c.options[nodeID]
-			options.Registerer = nil
-			c.options[nodeID] = options
+			c.configureNode(nodeID, func(options *Options) { options.Registerer = nil })
 			c.startNode(nodeID)
 		case 1:
 			c.network.Isolate(fmt.Sprint("host", nodeID))

@@ -20,10 +20,7 @@ const sampledClientCount = 90
 func runWithSample(t *testing.T, test func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
-		for id, options := range c.options {
-			options.Grouping.InitialSeeds = 1
-			c.options[id] = options
-		}
+		c.configureNodes(func(options *Options) { options.Grouping.InitialSeeds = 1 })
 		c.formatNodes()
 		c.startNodes()
 		c.createTask("w")

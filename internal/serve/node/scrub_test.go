@@ -40,9 +40,7 @@ func TestStartFindsFlippedBitInUnreadClientRecord(t *testing.T) {
 			}
 		}
 		var log bytes.Buffer
-		options := c.options[3]
-		options.Logger = slog.New(slog.NewTextHandler(&log, nil))
-		c.options[3] = options
+		c.configureNode(3, func(options *Options) { options.Logger = slog.New(slog.NewTextHandler(&log, nil)) })
 		c.startNode(3)
 		time.Sleep(time.Second)
 		c.stopNode(3)

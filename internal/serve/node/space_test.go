@@ -74,12 +74,6 @@ func (c *smallDiskCluster) tryUpload(nodeID uint64, request api.UploadRequest) e
 	return err
 }
 
-// listNodes returns the leader and the two followers.
-func (c *smallDiskCluster) listNodes() (leader, first, second uint64) {
-	leader = c.getCoordinator(1).GetStatus().LeaderID
-	return leader, leader%testNodeCount + 1, (leader+1)%testNodeCount + 1
-}
-
 // readMetric returns the first series of a gauge or a counter. Of the storage metrics, that is the blob store's.
 func (c *smallDiskCluster) readMetric(nodeID uint64, name string) float64 {
 	for _, family := range require.Value(c.options[nodeID].Registerer.(*prometheus.Registry).Gather()) {
@@ -123,9 +117,7 @@ func TestNodeWithFullDiskFreesPublishedPayloadsAndStarts(t *testing.T) {
 		c.flushEpoch(leader)
 		c.flushEpoch(leader)
 		c.setFreeBytes(full, 0)
-		options := c.options[full]
-		options.Registerer = nil
-		c.options[full] = options
+		c.configureNode(full, func(options *Options) { options.Registerer = nil })
 		c.startNode(full)
 		if state := c.getCoordinator(full).GetStatus().State; state != consensus.StateRecovering {
 			c.Fatalf("the node is %s on a full disk", state)

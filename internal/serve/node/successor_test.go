@@ -54,16 +54,6 @@ func (c *testCluster) migrateClient(clientID string, marker int) uint64 {
 	return receipt.Group
 }
 
-// findLiveGroup returns the zero value if id is not live.
-func (c *testCluster) findLiveGroup(id uint64) api.Group {
-	for _, group := range require.Value(c.getCoordinator(3).ListGroups(c.ctx)).Groups {
-		if group.ID == id {
-			return group
-		}
-	}
-	return api.Group{}
-}
-
 func (c *testCluster) readFormerGroup(clientID string) uint64 {
 	key, ledger := grouping.ComputeClientKey(clientID), c.getCoordinator(1).Ledger
 	return require.Value(require.Value(ledger.ReadView(c.ctx)).ReadClient(ledger.Replica, key[:])).FormerGroup

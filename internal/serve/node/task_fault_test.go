@@ -65,9 +65,7 @@ func TestNodeWithFullDiskRemovesDeletedTaskAndStarts(t *testing.T) {
 		c.stopNode(full)
 		require.NoError(c, c.nodes[leader].DeleteTask(c.ctx, "deleted"))
 		c.setFreeBytes(full, -64<<10)
-		options := c.options[full]
-		options.Registerer = nil
-		c.options[full] = options
+		c.configureNode(full, func(options *Options) { options.Registerer = nil })
 		c.startNode(full)
 		if state := c.getCoordinator(full).GetStatus().State; state != consensus.StateRecovering {
 			c.Fatalf("the node is %s on a full disk", state)

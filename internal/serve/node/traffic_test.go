@@ -31,11 +31,10 @@ func runWithMeteredCluster(t *testing.T, test func(*meteredCluster)) {
 func runWithMeteredModel(t *testing.T, parameterCount int, test func(*meteredCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &meteredCluster{testCluster: newCluster(t, testNodeCount)}
-		for id, options := range c.options {
+		c.configureNodes(func(options *Options) {
 			registry := prometheus.NewRegistry()
 			options.Registerer, c.registries = registry, append(c.registries, registry)
-			c.options[id] = options
-		}
+		})
 		c.formatNodes()
 		c.startNodes()
 		spec := client.TaskSpec{Parameters: client.Parameters{"w": make([]float32, parameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
