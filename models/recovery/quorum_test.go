@@ -32,7 +32,7 @@ func (c scenario) getLogLength() uint8 {
 }
 
 type quorumVariant struct {
-	countsOwnDisk, skipsAttachedFences, skipsPendingMemberships, skipsCommittedFloor, believesCopies, appendsDuringChange bool
+	countsOwnDisk, skipsAttachedFences, skipsPendingMemberships, skipsCommittedFloor, adoptsCopyAddresses, appendsDuringChange bool
 }
 
 // replica is a node's disk. hasApplied refers to the membership change.
@@ -145,10 +145,10 @@ func (m quorumModel) stepPoll(s quorumState, index int) {
 	if index == subject || !s.isRestarted || s.isAdmitted {
 		return
 	}
-	if m.believesCopies {
-		misled := s
-		misled.voters[index].answer, misled.voters[index].hasAnswered = replica{}, true
-		m.emit("adopt the address of a copy, and poll it", misled)
+	if m.adoptsCopyAddresses {
+		redirected := s
+		redirected.voters[index].answer, redirected.voters[index].hasAnswered = replica{}, true
+		m.emit("adopt the address of a copy, and poll it", redirected)
 	}
 	if v.hasFence = true; index == leaderIndex {
 		informLeader(&s)
@@ -258,7 +258,7 @@ func TestEveryQuorumSafeguardIsNeeded(t *testing.T) {
 		"pending memberships":       {scenario{4, 3}, quorumVariant{skipsPendingMemberships: true}},
 		"no append during a change": {scenario{3, 4}, quorumVariant{appendsDuringChange: true}},
 		"floor of a removed node":   {scenario{5, 4}, quorumVariant{skipsCommittedFloor: true}},
-		"no address from a copy":    {scenario{3, 3}, quorumVariant{believesCopies: true}},
+		"no address from a copy":    {scenario{3, 3}, quorumVariant{adoptsCopyAddresses: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			trace, stateCount := searchQuorumStates(test.scenario, test.quorumVariant)

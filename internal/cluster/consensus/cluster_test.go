@@ -335,17 +335,17 @@ func (c *testCluster) startLoad(clientCount int, interval time.Duration) (stop f
 	var clients sync.WaitGroup
 	for range clientCount {
 		random := rand.New(rand.NewPCG(c.random.Uint64(), 0))
-		pickReplica := func() *Replica {
+		drawReplica := func() *Replica {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			return c.running[1+random.Uint64N(uint64(len(c.running)+1))]
 		}
 		clients.Go(func() {
 			for syncutil.Sleep(ctx, interval) {
-				if replica := pickReplica(); replica != nil {
+				if replica := drawReplica(); replica != nil {
 					_ = c.tryWrite(replica, time.Second)
 				}
-				if replica := pickReplica(); replica != nil {
+				if replica := drawReplica(); replica != nil {
 					c.checkRead(ctx, replica)
 				}
 			}

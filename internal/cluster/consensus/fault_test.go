@@ -41,8 +41,8 @@ func (c *testCluster) runFaultRound() {
 	if c.nodes[extraNodeID] != nil {
 		founderCount--
 	}
-	pickNode := func() uint64 { return 1 + c.random.Uint64N(founderCount) }
-	targetID := pickNode()
+	drawNodeID := func() uint64 { return 1 + c.random.Uint64N(founderCount) }
+	targetID := drawNodeID()
 	image := c.copyDisk(targetID)
 	raftIDs := map[uint64]uint64{}
 	for nodeID, node := range c.nodes {
@@ -56,15 +56,15 @@ func (c *testCluster) runFaultRound() {
 			defer c.startCopies(c.listRunning()[c.random.IntN(len(c.nodes)):]...)()
 		}
 		if step == changeStep {
-			finishChange = c.beginMembershipChange(pickNode())
+			finishChange = c.beginMembershipChange(drawNodeID())
 		}
-		switch nodeID := pickNode(); {
+		switch nodeID := drawNodeID(); {
 		case step == dataLossStep && c.random.IntN(2) == 0:
 			c.wipeNodes(targetID)
 		case step == dataLossStep:
 			c.rollBackNode(targetID, image)
 		default:
-			c.injectFault(nodeID, pickNode())
+			c.injectFault(nodeID, drawNodeID())
 		}
 		time.Sleep(time.Duration(c.random.Int64N(int64(time.Second))))
 	}

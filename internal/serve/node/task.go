@@ -110,7 +110,7 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 		Capacity: monitor, Transport: peers, Registerer: o.Registerer, Tasks: &n.taskSet, Repaired: n.repaired,
 		CompleteRemoval: n.prepareToReconfigure, Spool: bodies,
 	})
-	t.lifetime = t.runInBackground(t.catalog.Maintain, monitor.Run, t.epochs.Run, t.epochs.MaintainSamples, bodies.Run, t.coordinator.Run)
+	t.lifetime = t.runInBackground(t.catalog.MaintainStorage, monitor.Run, t.epochs.Run, t.epochs.MaintainSamples, bodies.Run, t.coordinator.Run)
 	return t, nil
 }
 

@@ -297,8 +297,8 @@ func TestTaskRunsAlthoughTheLeaderCannotOpenIt(t *testing.T) {
 		time.Sleep(time.Second)
 		leader := c.getCoordinator(1).GetStatus().LeaderID
 		options := c.options[leader]
-		obstacle := require.Value(options.FS.Create(options.getPath(tasksDirectory), vfs.WriteCategoryUnspecified))
-		require.NoError(c, obstacle.Close())
+		blockingFile := require.Value(options.FS.Create(options.getPath(tasksDirectory), vfs.WriteCategoryUnspecified))
+		require.NoError(c, blockingFile.Close())
 		emoji := c.addNamedTask("emoji")
 		request := emoji.prepareUpload(1, 0, 0)
 		c.expectCode(emoji.serveUpload(leader, request), api.CodeUnavailable)

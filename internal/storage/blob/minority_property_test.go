@@ -160,7 +160,7 @@ func (s *schedule) maintainChunks() {
 	for _, id := range s.listRunning() {
 		store, delay := s.Nodes[id].Store, time.Duration(s.random.IntN(20))*time.Millisecond
 		if s.random.IntN(2) == 0 {
-			runs.Go(func() { _ = store.Ensure(s.t.Context(), s.view, s.listDigests(), GoalLargestCode) })
+			runs.Go(func() { _ = store.EnsureChunks(s.t.Context(), s.view, s.listDigests(), GoalLargestCode) })
 		}
 		runs.Go(func() {
 			time.Sleep(delay)
@@ -174,7 +174,7 @@ func (s *schedule) repairDisk() {
 	if len(s.unrepaired) == 0 || slices.Contains(s.stopped, s.unrepaired[0]) {
 		return
 	}
-	require.NoError(s.t, s.Nodes[s.unrepaired[0]].Store.Ensure(s.t.Context(), s.view, s.listDigests(), GoalOwnShare))
+	require.NoError(s.t, s.Nodes[s.unrepaired[0]].Store.EnsureChunks(s.t.Context(), s.view, s.listDigests(), GoalOwnShare))
 	s.unrepaired = s.unrepaired[1:]
 }
 
@@ -190,7 +190,9 @@ func (s *schedule) changeVoters() {
 		return
 	}
 	s.random.Shuffle(len(running), func(i, j int) { running[i], running[j] = running[j], running[i] })
-	s.runOnNodes(running[:len(s.view.Voters)/2+1], func(store *Store) error { return store.Ensure(s.t.Context(), s.view, s.listDigests(), GoalMargin) })
+	s.runOnNodes(running[:len(s.view.Voters)/2+1], func(store *Store) error {
+		return store.EnsureChunks(s.t.Context(), s.view, s.listDigests(), GoalMargin)
+	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.view.Voters, s.view.Generation = voters, s.view.Generation+1

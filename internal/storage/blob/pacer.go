@@ -30,8 +30,8 @@ type pacer struct {
 	endTime time.Time
 }
 
-// wait accounts for a transfer that may take duration, and delays the next one.
-func (p *pacer) wait(ctx context.Context, duration time.Duration) {
+// waitForTransfer accounts for a transfer that may take duration, and delays the next one.
+func (p *pacer) waitForTransfer(ctx context.Context, duration time.Duration) {
 	p.mutex.Lock()
 	delay := max(time.Until(p.endTime), -burstDuration) + duration
 	p.endTime = time.Now().Add(delay)

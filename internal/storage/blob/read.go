@@ -111,7 +111,7 @@ func (s *Store) readChunk(ctx context.Context, d Digest, voters []uint64) ([]byt
 	decoder := newChunkDecoder(d)
 	// A node that is no longer a voter can still hold a shard.
 	nodes := append(s.listPeers(voters), s.nodeID)
-	if err := s.sources.Gather(ctx, s.sources.RankNodes(nodes).Nodes, decoder.addReply, d[:]); err != nil {
+	if err := s.sources.GatherReplies(ctx, s.sources.RankNodes(nodes).Nodes, decoder.addReply, d[:]); err != nil {
 		return nil, fmt.Errorf("%w: %w", notFoundError{d}, err)
 	}
 	return decoder.Data, nil
@@ -124,7 +124,7 @@ func (s *Store) StreamChunk(ctx context.Context, d Digest, getVoters func() []ui
 		voters := getVoters()
 		data, err := s.readChunk(ctx, d, voters)
 		if err == nil || time.Now().After(deadline) || !syncutil.Sleep(ctx, streamRetryDelay) {
-			s.pacer.wait(ctx, computeTransferDuration(len(data), len(voters)))
+			s.pacer.waitForTransfer(ctx, computeTransferDuration(len(data), len(voters)))
 			return data, err
 		}
 	}

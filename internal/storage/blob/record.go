@@ -113,7 +113,7 @@ func (r *localRecords) listChunkKeys(d Digest) []segment.Key {
 // retainChunk returns the keys of the readable records of d, and raises their stamps to stamp until the next restart.
 func (r *localRecords) retainChunk(d Digest, stamp uint64) (keys []segment.Key) {
 	for _, key := range r.listChunkKeys(d) {
-		if r.Retain(key, stamp) {
+		if r.RetainRecord(key, stamp) {
 			keys = append(keys, key)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/acfl/acfl/internal/storage/segment"
 )
 
-// Goal selects what Ensure stores. A copy meets every goal but GoalLargestCode.
+// Goal selects what EnsureChunks stores. A copy meets every goal but GoalLargestCode.
 type Goal int
 
 const (
@@ -30,7 +30,7 @@ const (
 	GoalLargestCode
 )
 
-// A repair is one call of Ensure.
+// A repair is one call of EnsureChunks.
 //
 // Whichever node first finds that it lacks a shard reads the chunk, and sends their shards to all voters that lack them.
 // The nodes visit the chunks in random orders, so each chunk is read about once, however many nodes are empty.
@@ -47,10 +47,10 @@ type repair struct {
 	silent, refusing []uint64
 }
 
-// Ensure returns nil once what this node has synced of each of digests meets goal. It reads only the chunks of which it has
+// EnsureChunks returns nil once what this node has synced of each of digests meets goal. It reads only the chunks of which it has
 // too little, or only corrupt records. A chunk that cannot be found does not prevent the repair of the rest.
 // A node that is no voter has no share, so it stores only for GoalCopy.
-func (s *Store) Ensure(ctx context.Context, view View, digests []Digest, goal Goal) error {
+func (s *Store) EnsureChunks(ctx context.Context, view View, digests []Digest, goal Goal) error {
 	if goal != GoalCopy && !slices.Contains(view.Voters, s.nodeID) {
 		return nil
 	}
@@ -236,7 +236,7 @@ func (r *repair) repairChunk(ctx context.Context, d Digest) error {
 	if listed.isHeavilyLoaded && r.goal != GoalMargin {
 		duration *= loadedRateDivisor
 	}
-	r.pacer.wait(ctx, time.Duration(receiverCount)*min(duration, r.maxChunkDuration))
+	r.pacer.waitForTransfer(ctx, time.Duration(receiverCount)*min(duration, r.maxChunkDuration))
 	return nil
 }
 
@@ -261,11 +261,11 @@ func (r *repair) sendShards(ctx context.Context, chunk Chunk, k int, receivers [
 	return slices.Collect(maps.Keys(replies)), nil
 }
 
-// EnsureLive is Ensure for those of digests that stay live. The peers may collect the others during a long repair,
+// EnsureLive is EnsureChunks for those of digests that stay live. The peers may collect the others during a long repair,
 // so after ErrNotFound it continues with the digests that listLive still returns.
 func (s *Store) EnsureLive(ctx context.Context, view View, digests []Digest, goal Goal, listLive func() ([]Digest, error)) error {
 	for {
-		ensureErr := s.Ensure(ctx, view, digests, goal)
+		ensureErr := s.EnsureChunks(ctx, view, digests, goal)
 		if !errors.Is(ensureErr, ErrNotFound) {
 			return ensureErr
 		}

@@ -29,8 +29,8 @@ func (c testCluster) wipeNodes(ids ...uint64) {
 func (c testCluster) expectRepair(id uint64, data []byte, goal Goal, isCopyExpected bool) {
 	c.t.Helper()
 	store, digest := c.Nodes[id].Store, ComputeDigest(data)
-	require.NoError(c.t, store.Ensure(c.t.Context(), View{Voters: c.Voters, SettledStamp: 1}, []Digest{digest}, goal))
-	if hasCopy := store.records.Retain(segment.Key(digest), 0); hasCopy != isCopyExpected {
+	require.NoError(c.t, store.EnsureChunks(c.t.Context(), View{Voters: c.Voters, SettledStamp: 1}, []Digest{digest}, goal))
+	if hasCopy := store.records.RetainRecord(segment.Key(digest), 0); hasCopy != isCopyExpected {
 		c.t.Errorf("node %d has a whole copy: %t, expected %t", id, hasCopy, isCopyExpected)
 	}
 }
@@ -101,7 +101,7 @@ func TestBlobOfAnOutageEndsInTheLargestCode(t *testing.T) {
 		c.replicateBlobs(1, blobs[1:])
 		c.expectCodes(8, blobs[0], 3)
 		c.StartNodes(c.Voters[8:]...)
-		c.runOnNodes(c.Voters, func(s *Store) error { return s.Ensure(t.Context(), view, digests, GoalLargestCode) })
+		c.runOnNodes(c.Voters, func(s *Store) error { return s.EnsureChunks(t.Context(), view, digests, GoalLargestCode) })
 		c.Nodes[1].Store.Prune(t.Context(), View{Voters: c.Voters}, digests)
 		c.Nodes[1].Store.Prune(t.Context(), View{Voters: c.Voters, SettledStamp: 1, Generation: 1}, digests)
 		c.expectCodes(1, blobs[0], 3, 6)
@@ -133,10 +133,10 @@ func TestEmptyZoneReadsEachChunkAboutOnceAndResumes(t *testing.T) {
 			})
 		}
 		view := View{Voters: c.Voters, SettledStamp: 1}
-		c.runOnNodes(zone, func(s *Store) error { return s.Ensure(t.Context(), view, digests[:chunkCount/2], GoalOwnShare) })
+		c.runOnNodes(zone, func(s *Store) error { return s.EnsureChunks(t.Context(), view, digests[:chunkCount/2], GoalOwnShare) })
 		c.CrashNodes(zone...)
 		c.StartNodes(zone...)
-		c.runOnNodes(zone, func(s *Store) error { return s.Ensure(t.Context(), view, digests, GoalOwnShare) })
+		c.runOnNodes(zone, func(s *Store) error { return s.EnsureChunks(t.Context(), view, digests, GoalOwnShare) })
 		for _, id := range zone {
 			require.True(t, len(c.Nodes[id].Store.SelectAbsent(digests)) == 0, "node %d lacks shards", id)
 		}
@@ -164,7 +164,7 @@ func measureZoneRepair(t *testing.T, chunkCount, chunkBytes int, isLoaded bool) 
 			}
 		}()
 		startTime, view := time.Now(), View{Voters: c.Voters, SettledStamp: 1}
-		c.runOnNodes(zone, func(s *Store) error { return s.Ensure(t.Context(), view, digests, GoalOwnShare) })
+		c.runOnNodes(zone, func(s *Store) error { return s.EnsureChunks(t.Context(), view, digests, GoalOwnShare) })
 		duration = time.Since(startTime)
 	})
 	return duration

@@ -153,7 +153,7 @@ func (s *Store) Collect(throughStamp uint64, live []Digest) {
 	})
 }
 
-// Scrub reads every record. Ensure later repairs those that are corrupt or unreadable.
+// Scrub reads every record. EnsureChunks later repairs those that are corrupt or unreadable.
 func (s *Store) Scrub(ctx context.Context) error {
 	var reads pacer
 	for _, key := range s.records.ListKeys() {
@@ -165,7 +165,7 @@ func (s *Store) Scrub(ctx context.Context) error {
 		if errors.Is(err, segment.ErrClosed) {
 			return err
 		}
-		reads.wait(ctx, time.Duration(len(body))*time.Second/scrubBytesPerSecond)
+		reads.waitForTransfer(ctx, time.Duration(len(body))*time.Second/scrubBytesPerSecond)
 	}
 	return nil
 }

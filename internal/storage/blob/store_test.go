@@ -107,15 +107,15 @@ func TestEnsureFetchesAbsentAndRepairsCorruptBlobs(t *testing.T) {
 		c.Nodes[2].Disk.FlipBit(t, blobs[7], 5)
 		for _, id := range []uint64{1, 5} {
 			store := c.Nodes[id].Store
-			require.NoError(t, errors.Join(store.Scrub(t.Context()), store.Ensure(t.Context(), View{Voters: c.Voters, SettledStamp: 1}, digests, GoalCopy)))
+			require.NoError(t, errors.Join(store.Scrub(t.Context()), store.EnsureChunks(t.Context(), View{Voters: c.Voters, SettledStamp: 1}, digests, GoalCopy)))
 			c.expectDurable(id, blobs)
 		}
 		c.Nodes[5].Disk.FailOperations(errorfs.OpOpen, errorfs.OpCreate, errorfs.OpFileWrite)
-		if err := c.Nodes[5].Store.Ensure(t.Context(), View{SettledStamp: 2}, digests, GoalCopy); err != nil {
-			t.Fatalf("Ensure of stored blobs did I/O: %v", err)
+		if err := c.Nodes[5].Store.EnsureChunks(t.Context(), View{SettledStamp: 2}, digests, GoalCopy); err != nil {
+			t.Fatalf("EnsureChunks of stored blobs did I/O: %v", err)
 		}
-		if err := c.Nodes[5].Store.Ensure(t.Context(), View{Voters: c.Voters, SettledStamp: 2}, []Digest{{1}}, GoalCopy); !errors.Is(err, ErrNotFound) {
-			t.Fatalf("Ensure of an unknown digest returned %v", err)
+		if err := c.Nodes[5].Store.EnsureChunks(t.Context(), View{Voters: c.Voters, SettledStamp: 2}, []Digest{{1}}, GoalCopy); !errors.Is(err, ErrNotFound) {
+			t.Fatalf("EnsureChunks of an unknown digest returned %v", err)
 		}
 	})
 }
@@ -147,12 +147,12 @@ func TestCollectRespectsLiveSetAndRaisedStamps(t *testing.T) {
 		c.replicateBlobs(5, blobs[1:2])
 		c.expectDurable(1, blobs)
 		store := c.Nodes[1].Store
-		require.NoError(t, store.Ensure(t.Context(), View{SettledStamp: 5}, digests[2:3], GoalCopy))
+		require.NoError(t, store.EnsureChunks(t.Context(), View{SettledStamp: 5}, digests[2:3], GoalCopy))
 		store.Collect(4, digests[:1])
 		if _, err := store.Get(t.Context(), digests[3][:], c.Voters); !errors.Is(err, ErrNotFound) {
 			t.Fatalf("Get of a collected blob returned %v", err)
 		}
-		require.NoError(t, store.Ensure(t.Context(), View{SettledStamp: 0}, digests[:3], GoalCopy))
+		require.NoError(t, store.EnsureChunks(t.Context(), View{SettledStamp: 0}, digests[:3], GoalCopy))
 	})
 }
 

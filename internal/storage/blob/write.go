@@ -20,7 +20,7 @@ import (
 
 const (
 	// Sending to the slowest voters continues after Write returns, within
-	// these limits. A voter that misses a chunk gets it from Ensure.
+	// these limits. A voter that misses a chunk gets it from EnsureChunks.
 	maxBackgroundBytes = 256 << 20
 	backgroundTimeout  = 10 * time.Second
 	// hedgeDelay is constant, because the latency of a paced call says little about its storage node.
@@ -177,7 +177,7 @@ func (s *Store) handleStore(ctx context.Context, _ uint64, request []byte) ([]by
 	}
 	if reason == purposeRepair {
 		// Another node has repaired the same chunk.
-		records = slices.DeleteFunc(records, func(record segment.Record) bool { return s.records.Retain(record.Key, record.Stamp) })
+		records = slices.DeleteFunc(records, func(record segment.Record) bool { return s.records.RetainRecord(record.Key, record.Stamp) })
 		if len(records) == 0 {
 			return nil, nil
 		}

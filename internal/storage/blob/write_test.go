@@ -66,7 +66,7 @@ func TestBlobOfDegradedClusterRegainsItsMarginWhenNodesReturn(t *testing.T) {
 		}
 		c.expectSurvivalOfLosses(data, 3)
 		store := c.Nodes[8].Store
-		require.NoError(t, store.Ensure(t.Context(), View{Voters: c.Voters, SettledStamp: 1}, store.SelectAbsent(digests), GoalOwnShare))
+		require.NoError(t, store.EnsureChunks(t.Context(), View{Voters: c.Voters, SettledStamp: 1}, store.SelectAbsent(digests), GoalOwnShare))
 		c.expectSurvivalOfLosses(data, 4)
 	})
 }
@@ -87,7 +87,7 @@ func TestFragmentsAreSmallAndFollowTheLiveSet(t *testing.T) {
 				t.Errorf("node %d stores %d bytes, expected a sixth of the blob", id, size)
 			}
 		}
-		require.NoError(t, c.Nodes[2].Store.Ensure(t.Context(), View{Voters: c.Voters[1:], SettledStamp: 1}, []Digest{live}, GoalCopy))
+		require.NoError(t, c.Nodes[2].Store.EnsureChunks(t.Context(), View{Voters: c.Voters[1:], SettledStamp: 1}, []Digest{live}, GoalCopy))
 		c.expectDurable(2, blobs[:1])
 	})
 }
@@ -142,7 +142,7 @@ func TestFaultyDiskCostsTheOthersOneAbandonedEncoding(t *testing.T) {
 				writeBlobs(blobs[:3])
 				if name == "failing" {
 					view := View{Voters: c.Voters, SettledStamp: 1}
-					require.NoError(t, store.Ensure(t.Context(), view, []Digest{ComputeDigest(blobs[2])}, GoalLargestCode))
+					require.NoError(t, store.EnsureChunks(t.Context(), view, []Digest{ComputeDigest(blobs[2])}, GoalLargestCode))
 				}
 				c.expectCodes(2, blobs[0], 3, 4)
 				c.expectCodes(2, blobs[2], 3)

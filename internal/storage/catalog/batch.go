@@ -97,8 +97,8 @@ func (b *Batch) markCommon(manifest blob.Manifest) {
 	}
 }
 
-// split returns the chunks with that placement apart from skipped, in sets of at most maxBytes each, or of one larger chunk.
-func (b *Batch) split(placement blob.Placement, skipped []blob.Digest, maxBytes int) (parts [][]blob.Chunk) {
+// splitChunks returns the chunks with that placement apart from skipped, in sets of at most maxBytes each, or of one larger chunk.
+func (b *Batch) splitChunks(placement blob.Placement, skipped []blob.Digest, maxBytes int) (parts [][]blob.Chunk) {
 	byteCount := 0
 	for _, chunk := range b.chunks {
 		if b.placements[chunk.Digest] != placement || slices.Contains(skipped, chunk.Digest) {
@@ -118,7 +118,7 @@ func (s *Store) Replicate(ctx context.Context, batch *Batch, stamp uint64, voter
 	transfers, ctx := errgroup.WithContext(ctx)
 	transfers.SetLimit(parallelReplicationCount)
 	for _, placement := range []blob.Placement{blob.PlacementCopies, blob.PlacementFragments} {
-		for _, part := range batch.split(placement, unchanged, maxReplicationBytes) {
+		for _, part := range batch.splitChunks(placement, unchanged, maxReplicationBytes) {
 			transfers.Go(func() error { return s.blobs.Write(ctx, stamp, part, voters, placement) })
 		}
 	}

@@ -14,7 +14,7 @@ func TestSplitKeepsEveryBlobWithinLimit(t *testing.T) {
 		batch.Add(make([]byte, size))
 	}
 	var union []blob.Chunk
-	for _, part := range batch.split(blob.PlacementCopies, nil, maxBytes) {
+	for _, part := range batch.splitChunks(blob.PlacementCopies, nil, maxBytes) {
 		byteCount := 0
 		for _, chunk := range part {
 			union, byteCount = append(union, chunk), byteCount+len(chunk.Data)

@@ -19,9 +19,9 @@ const (
 	scrubInterval         = 10 * time.Minute
 )
 
-// Maintain follows the ledger until ctx ends. For each new version it decodes the catalog,
+// MaintainStorage follows the ledger until ctx ends. For each new version it decodes the catalog,
 // fetches missing blobs and collects garbage.
-func (s *Store) Maintain(ctx context.Context) {
+func (s *Store) MaintainStorage(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){s.collectByLedger, s.prepareVersions, s.repairChunks, s.pruneChunks, s.resumePayloadRepairs, s.scrubPeriodically} {
 		loops.Go(func() { loop(ctx) })
@@ -66,7 +66,7 @@ func (s *Store) PrepareVersion(ctx context.Context, view *ledger.View) error {
 	}
 	packErr := s.packServedModels(ctx, state)
 	// A full disk has its own alarm, and the node can serve the blobs of its peers.
-	if err = s.blobs.Ensure(ctx, newBlobView(view), listDigests(view).common, blob.GoalCopy); errors.Is(err, segment.ErrNoSpace) {
+	if err = s.blobs.EnsureChunks(ctx, newBlobView(view), listDigests(view).common, blob.GoalCopy); errors.Is(err, segment.ErrNoSpace) {
 		err = nil
 	}
 	return cmp.Or(packErr, err)

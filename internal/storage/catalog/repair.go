@@ -17,7 +17,7 @@ const repairInterval = 5 * time.Second
 func (s *Store) repairChunks(ctx context.Context) {
 	var previous []blob.Digest
 	s.scanPeriodically(ctx, func(view *ledger.View, dispersed []blob.Digest) {
-		if err := s.blobs.Ensure(ctx, newBlobView(view), blob.Intersect(dispersed, previous), blob.GoalLargestCode); err != nil {
+		if err := s.blobs.EnsureChunks(ctx, newBlobView(view), blob.Intersect(dispersed, previous), blob.GoalLargestCode); err != nil {
 			s.logger.Debug("cannot repair a blob", "version", view.Catalog.Version, "error", err)
 		}
 		previous = dispersed

@@ -38,7 +38,7 @@ type Store struct {
 	bodies *bodyCache
 }
 
-// NewStore returns a store. The caller runs Maintain.
+// NewStore returns a store. The caller runs MaintainStorage.
 func NewStore(replica *replicated.Ledger, blobs *blob.Store, payloads *payload.Store, bodies *BodyMemory, logger *slog.Logger) *Store {
 	return &Store{
 		ledger: replica, blobs: blobs, payloads: payloads, logger: logger,

@@ -26,7 +26,7 @@ func (s *Store) StoreCopies(ctx context.Context, keys []Key, voters []uint64) er
 }
 
 func (s *Store) storeCopy(ctx context.Context, key Key, sortedVoters []uint64) error {
-	if _, err := s.records.Get(key.toRecordKey(1)); err == nil || ctx.Err() != nil {
+	if _, err := s.records.Get(key.encodeRecordKey(1)); err == nil || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	data, err := s.fetchPayload(ctx, key, sortedVoters)

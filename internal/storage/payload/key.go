@@ -25,9 +25,9 @@ func decodeKey(encoded [keyBytes]byte) Key {
 	return Key{Stamp: binary.LittleEndian.Uint64(encoded[:]), Attempt: [16]byte(encoded[8:])}
 }
 
-// toRecordKey includes dataShardCount, because a payload that is encoded again
+// encodeRecordKey includes dataShardCount, because a payload that is encoded again
 // with fewer data shards must not overwrite its earlier fragments.
-func (k Key) toRecordKey(dataShardCount int) (recordKey segment.Key) {
+func (k Key) encodeRecordKey(dataShardCount int) (recordKey segment.Key) {
 	k.appendTo(recordKey[:0])
 	recordKey[keyBytes] = byte(dataShardCount)
 	return recordKey

@@ -72,7 +72,7 @@ func (s *Store) Read(ctx context.Context, keys []Key, voters []uint64, visit fun
 func (s *Store) fetchPayload(ctx context.Context, key Key, nodes []uint64) ([]byte, error) {
 	a := key.newAssembler()
 	var replies [][]byte
-	err := s.fetchSelector.Gather(ctx, s.fetchSelector.RankNodes(nodes).Nodes, func(reply []byte) int {
+	err := s.fetchSelector.GatherReplies(ctx, s.fetchSelector.RankNodes(nodes).Nodes, func(reply []byte) int {
 		replies = append(replies, reply)
 		return a.AddFragments(reply)
 	}, key.appendTo(nil))

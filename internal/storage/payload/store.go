@@ -202,7 +202,7 @@ func (s *Store) handleStore(ctx context.Context, _ uint64, request []byte) ([]by
 	for index, f := range fragments {
 		key := decodeKey([keyBytes]byte(f.ID[len(f.ID)-keyBytes:]))
 		if keys[index] = key; !before.isCollected(key) {
-			records = append(records, segment.Record{Key: key.toRecordKey(f.DataShardCount), Stamp: key.Stamp, Body: f.Encoded})
+			records = append(records, segment.Record{Key: key.encodeRecordKey(f.DataShardCount), Stamp: key.Stamp, Body: f.Encoded})
 		}
 	}
 	if err := s.records.Put(ctx, records...); err != nil {
@@ -235,7 +235,7 @@ func (s *Store) handleFetchReadable(_ context.Context, _ uint64, request []byte)
 	}
 	key := decodeKey([keyBytes]byte(request))
 	for dataShardCount := 1; dataShardCount <= erasure.MaxDataShards; dataShardCount++ {
-		body, readError := s.records.Get(key.toRecordKey(dataShardCount))
+		body, readError := s.records.Get(key.encodeRecordKey(dataShardCount))
 		switch {
 		case errors.Is(readError, segment.ErrNotFound):
 		case readError != nil:

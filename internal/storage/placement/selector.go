@@ -169,14 +169,14 @@ func (s *Selector) Call(ctx context.Context, node uint64, parts ...[]byte) ([]by
 	return reply, err
 }
 
-// ErrExhausted is wrapped by the error of Gather when too few nodes gave a useful reply.
+// ErrExhausted is wrapped by the error of GatherReplies when too few nodes gave a useful reply.
 var ErrExhausted = errors.New("no further node to ask")
 
-// Gather calls the first of the ranked nodes with the request parts, and passes
+// GatherReplies calls the first of the ranked nodes with the request parts, and passes
 // the replies to consume, one at a time. It keeps one call in flight,
 // then as many as consume last returned, and succeeds when that is zero. A call
 // that is slow stays in flight, but the next node is asked as well.
-func (s *Selector) Gather(ctx context.Context, ranked []uint64, consume func(reply []byte) (neededCount int), parts ...[]byte) error {
+func (s *Selector) GatherReplies(ctx context.Context, ranked []uint64, consume func(reply []byte) (neededCount int), parts ...[]byte) error {
 	type outcome struct {
 		node  uint64
 		reply []byte

@@ -69,7 +69,7 @@ func TestGatherAsksEachNodeOnceAndReportsExhaustion(t *testing.T) {
 		latency.Store(int64(time.Second))
 		var replies []byte
 		start := time.Now()
-		err := s.Gather(t.Context(), nodes, func(reply []byte) int {
+		err := s.GatherReplies(t.Context(), nodes, func(reply []byte) int {
 			replies = append(replies, reply...)
 			return 1
 		})

@@ -126,7 +126,7 @@ func (l location) markDeleted() {
 
 type entry struct {
 	location
-	// stamp is the one on disk. retainedStamp, from Retain, is in memory only.
+	// stamp is the one on disk. retainedStamp, from RetainRecord, is in memory only.
 	stamp, retainedStamp uint64
 	// isUnreadable records an I/O error, which may be transient. The record is
 	// kept, but does not count as stored, so that its owner writes it again.
@@ -235,9 +235,9 @@ func (s *Store) getEntry(key Key) (entry, bool) {
 	return e, exists
 }
 
-// Retain reports whether key is durably stored, and raises its stamp to at
+// RetainRecord reports whether key is durably stored, and raises its stamp to at
 // least stamp until the next restart.
-func (s *Store) Retain(key Key, stamp uint64) bool {
+func (s *Store) RetainRecord(key Key, stamp uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	e, exists := s.index[key]

@@ -208,7 +208,7 @@ func TestTransientReadErrorKeepsTheRecord(t *testing.T) {
 		disk.FailOperations(errorfs.OpFileReadAt)
 		s.Collect(1, nil)
 		time.Sleep(2 * purgeTime)
-		if s.Retain(record.Key, 0) {
+		if s.RetainRecord(record.Key, 0) {
 			t.Fatal("an unreadable record counts as stored")
 		}
 		disk.SetFault(nil)
@@ -277,7 +277,7 @@ func TestStampNeverDecreases(t *testing.T) {
 		for _, stamp := range []uint64{2, 9, 5} {
 			putRecords(t, s, makeRecord(1, stamp))
 		}
-		s.Retain(makeRecord(1, 0).Key, 12)
+		s.RetainRecord(makeRecord(1, 0).Key, 12)
 		s.Collect(11, nil)
 		time.Sleep(purgeTime)
 		s = openStore(t, disk.Crash(0, 0))

@@ -79,8 +79,8 @@ func assertVerified(t *testing.T, r *Report) {
 	}
 }
 
-// onNthRequest intercepts only the request with the given number among those whose path contains pattern.
-func onNthRequest(pattern string, number int64, intercept interceptor) interceptor {
+// interceptNthRequest intercepts only the request with the given number among those whose path contains pattern.
+func interceptNthRequest(pattern string, number int64, intercept interceptor) interceptor {
 	var count atomic.Int64
 	return func(fake *fakecluster.Cluster, w http.ResponseWriter, r *http.Request) bool {
 		return strings.Contains(r.URL.Path, pattern) && count.Add(1) == number && intercept(fake, w, r)
@@ -117,15 +117,15 @@ func refuseWithCode(code api.Code) interceptor {
 
 func TestEachCheckDetectsItsBug(t *testing.T) {
 	for expected, bug := range map[string]interceptor{
-		"were applied":          onNthRequest("/updates/", 5, corruptState(func(s *fakecluster.State) { s.AppliedCount++ })),
-		"exactly once":          onNthRequest("/updates/", 5, corruptReceipt(func(r *api.Receipt) { r.Index-- })),
-		"a receipt names epoch": onNthRequest("/updates/", 5, corruptReceipt(func(r *api.Receipt) { r.Epoch += 1e6 })),
-		"does not follow":       onNthRequest("/updates/", 30, corruptReceipt(func(r *api.Receipt) { r.Epoch = 0 })),
-		"latest receipt is":     onNthRequest("/latest", 1, corruptReceipt(func(r *api.Receipt) { r.Sequence-- })),
-		"version fell":          onNthRequest("/updates/", 30, corruptState(func(s *fakecluster.State) { s.Version = 0 })),
-		"last sequence is":      onNthRequest("/updates/", 30, corruptState(func(s *fakecluster.State) { clear(s.Uploads) })),
-		"valid upload failed":   onNthRequest("/updates/", 5, refuseWithCode(api.CodeInvalidTicket)),
-		"valid check-in failed": onNthRequest("/checkins", 5, refuseWithCode(api.CodeForbidden)),
+		"were applied":          interceptNthRequest("/updates/", 5, corruptState(func(s *fakecluster.State) { s.AppliedCount++ })),
+		"exactly once":          interceptNthRequest("/updates/", 5, corruptReceipt(func(r *api.Receipt) { r.Index-- })),
+		"a receipt names epoch": interceptNthRequest("/updates/", 5, corruptReceipt(func(r *api.Receipt) { r.Epoch += 1e6 })),
+		"does not follow":       interceptNthRequest("/updates/", 30, corruptReceipt(func(r *api.Receipt) { r.Epoch = 0 })),
+		"latest receipt is":     interceptNthRequest("/latest", 1, corruptReceipt(func(r *api.Receipt) { r.Sequence-- })),
+		"version fell":          interceptNthRequest("/updates/", 30, corruptState(func(s *fakecluster.State) { s.Version = 0 })),
+		"last sequence is":      interceptNthRequest("/updates/", 30, corruptState(func(s *fakecluster.State) { clear(s.Uploads) })),
+		"valid upload failed":   interceptNthRequest("/updates/", 5, refuseWithCode(api.CodeInvalidTicket)),
+		"valid check-in failed": interceptNthRequest("/checkins", 5, refuseWithCode(api.CodeForbidden)),
 	} {
 		t.Run(expected, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -166,7 +166,7 @@ func TestWaitingCheckInsDoNotReduceOfferedLoad(t *testing.T) {
 
 func TestRefusalCountsAndDelaysAcknowledgment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		report := runBenchmark(t, startServer(t, onNthRequest("/checkins", 5, refuseWithCode(api.CodeOverloaded))).options)
+		report := runBenchmark(t, startServer(t, interceptNthRequest("/checkins", 5, refuseWithCode(api.CodeOverloaded))).options)
 		assertVerified(t, report)
 		if report.RefusedCount != 1 || report.AckMax < 1000 || report.OnTimeShare == 1 {
 			t.Errorf("refused = %d, max latency = %v ms, on time = %v", report.RefusedCount, report.AckMax, report.OnTimeShare)
