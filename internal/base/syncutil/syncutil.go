@@ -1,9 +1,11 @@
-// Package syncutil has the timer and channel operations that several packages share.
+// Package syncutil has the operations on timers, channels and goroutines that several packages share.
 package syncutil
 
 import (
 	"context"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Sleep waits until duration has elapsed or ctx ends, and reports whether ctx is still active.
@@ -41,4 +43,17 @@ func RepeatUntilSuccess(ctx context.Context, delay time.Duration, attempt func()
 			return err
 		}
 	}
+}
+
+// RunInParallel calls run for each index below count, at most concurrency at a time, and stops at the first error.
+func RunInParallel(ctx context.Context, count, concurrency int, run func(context.Context, int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for i := 0; i < count && groupContext.Err() == nil; i++ {
+		group.Go(func() error { return run(groupContext, i) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
 }

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,10 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/base/syncutil"
 )
 
 // roundAges holds, for each round of the aging, the hours of task time that follow it. In a round, new clients of
@@ -286,14 +284,9 @@ func (a *ager) collectTickets(ctx context.Context) error {
 // runConcurrently calls run for each index below count, until one call fails.
 func runConcurrently(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
 	const concurrency = 128
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
-	for index := 0; index < count && groupContext.Err() == nil; index++ {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(groupContext, client.DefaultRetryTimeout)
-			defer cancel()
-			return run(ctx, index)
-		})
-	}
-	return cmp.Or(group.Wait(), ctx.Err())
+	return syncutil.RunInParallel(ctx, count, concurrency, func(ctx context.Context, index int) error {
+		ctx, cancel := context.WithTimeout(ctx, client.DefaultRetryTimeout)
+		defer cancel()
+		return run(ctx, index)
+	})
 }

@@ -4,8 +4,7 @@ import (
 	"context"
 	"runtime"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/tools/simulate/model"
 	"github.com/acfl/acfl/internal/tools/simulate/workload"
 )
@@ -29,7 +28,7 @@ func tuneLocalSchedule(ctx context.Context, w *workload.Workload, splits []dataS
 	var best model.Schedule
 	models, losses := make([][]float32, len(splits)), make([]float64, len(splits))
 	advanceModels := func(increment model.Schedule) (float64, error) {
-		err := runInParallel(ctx, len(splits), runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
+		err := syncutil.RunInParallel(ctx, len(splits), runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
 			if increment.PassCount == 0 {
 				models[i] = append(models[i][:0], w.InitialParameters...)
 			}
@@ -75,7 +74,7 @@ func EvaluateLocal(ctx context.Context, w *workload.Workload) ([]Score, error) {
 		if err != nil {
 			return nil, err
 		}
-		err = runInParallel(ctx, len(splits), runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
+		err = syncutil.RunInParallel(ctx, len(splits), runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
 			scores[community.clients[i]] = computeScore(trainLocally(w, schedule, splits[i].training), splits[i].evaluation)
 			return nil
 		})
@@ -92,17 +91,4 @@ func sampleEvenly[T any](items []T, limit int) []T {
 		sample[i] = items[i*len(items)/len(sample)]
 	}
 	return sample
-}
-
-// runInParallel calls run for each index below count, and stops at the first error.
-func runInParallel(ctx context.Context, count, concurrency int, run func(context.Context, int) error) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
-	for i := 0; i < count && groupContext.Err() == nil; i++ {
-		group.Go(func() error { return run(groupContext, i) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
 }

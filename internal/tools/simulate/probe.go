@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/tools/simulate/workload"
 )
 
@@ -82,7 +83,7 @@ func (p *lossProbe) measureLosses(ctx context.Context, progress Progress) error 
 	p.nextSeconds = min(progress.AtSeconds+secondsPerHour, progress.DurationSeconds)
 	clients := slices.Concat(p.clients...)
 	losses, groups := make([]float64, len(clients)), make([]uint64, len(clients))
-	err := runInParallel(ctx, len(clients), maxConcurrentClients, func(ctx context.Context, index int) error {
+	err := syncutil.RunInParallel(ctx, len(clients), maxConcurrentClients, func(ctx context.Context, index int) error {
 		checkIn := p.population.NewCheckIn(clients[index], progress.DurationSeconds)
 		checkIn.IsProbe = true
 		assignment, err := p.checkInAndDeploy(ctx, checkIn, &p.deployments[index])

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/tools/simulate/workload"
 )
@@ -231,7 +232,7 @@ func (r *replay) runActions(ctx context.Context, actions []action) error {
 	for len(r.deltas) < uploadCount {
 		r.deltas = append(r.deltas, make([]float32, len(w.InitialParameters)))
 	}
-	return runInParallel(ctx, len(clients), maxConcurrentClients, func(ctx context.Context, i int) error {
+	return syncutil.RunInParallel(ctx, len(clients), maxConcurrentClients, func(ctx context.Context, i int) error {
 		for _, a := range actionsByClient[clients[i]] {
 			if err := r.runAction(ctx, a); err != nil {
 				return fmt.Errorf("client %q at %.0f s: %w", w.Clients[clients[i]].ID, a.atSeconds, err)
@@ -284,7 +285,7 @@ func (r *replay) evaluateClients(ctx context.Context, run *Run) error {
 	w := r.population.Workload
 	run.FinalGroups, run.Scores = make([]uint64, len(w.Clients)), make([]Score, len(w.Clients))
 	duration := w.ComputeDuration()
-	return runInParallel(ctx, len(w.Clients), maxConcurrentClients, func(ctx context.Context, client int) error {
+	return syncutil.RunInParallel(ctx, len(w.Clients), maxConcurrentClients, func(ctx context.Context, client int) error {
 		assignment, err := r.checkInAndDeploy(ctx, r.population.NewCheckIn(client, duration), &r.deployments[client])
 		if err != nil {
 			return fmt.Errorf("final check-in of client %q: %w", w.Clients[client].ID, err)
