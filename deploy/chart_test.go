@@ -90,10 +90,13 @@ func TestChartContainersFormAClusterThatIsBackedUpAndSurvivesALostVolume(t *test
 	for id := 1; id <= 4; id++ {
 		keys := runner.listPrivateKeys(fmt.Sprint("acfl-", id))
 		expected := readFile(t, filepath.Join(runner.clusterDirectory, fmt.Sprint("node-", id), "node-key.pem"))
-		require.True(t, slices.Equal(keys, []string{expected}), "the pod of node %d has %d private keys, expected only its own", id, len(keys))
+		require.True(t, slices.Equal(keys, []string{expected}),
+			"the pod of node %d has %d private keys, expected only its own", id, len(keys))
 	}
 
-	taskFile := require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"weight": {1}}, Options: api.TaskOptions{SignatureSize: 1}}))
+	taskFile := require.Value(client.EncodeTask(client.TaskSpec{
+		Parameters: client.Parameters{"weight": {1}}, Options: api.TaskOptions{SignatureSize: 1},
+	}))
 	runner.runOperatorCommand("task", "create", runner.writeFile("task.safetensors", taskFile))
 	stops[0]()
 	startNode(1)

@@ -113,7 +113,9 @@ func startActiveNode(t *testing.T) (_ *localcluster.Cluster, taskID string) {
 func scrapeActiveNode(t *testing.T) string {
 	nodes, _ := startActiveNode(t)
 	// Only a private task has the privacy metrics.
-	admin := require.Value(client.NewAdmin(client.Options{Endpoints: nodes.GetEndpoints(), RootCAs: nodes.Credentials.RootCAs, Task: "private"}, nodes.Credentials.AdminToken))
+	admin := require.Value(client.NewAdmin(client.Options{
+		Endpoints: nodes.GetEndpoints(), RootCAs: nodes.Credentials.RootCAs, Task: "private",
+	}, nodes.Credentials.AdminToken))
 	defer admin.Close()
 	require.Value(admin.CreateTask(t.Context(), require.Value(client.EncodeTask(client.TaskSpec{
 		Parameters: client.Parameters{"weight": {1}}, Options: api.TaskOptions{Privacy: &api.PrivacyOptions{ClipNorm: 1}},

@@ -24,7 +24,8 @@ func TestFollowNodesReloadsAfterMove(t *testing.T) {
 	writeFile("getent", "#!/bin/sh\ncat \"$2\" 2>/dev/null\n")
 	writeFile("nginx", "#!/bin/sh\nrm refusal 2>/dev/null && exit 1\n[ \"$*\" = '-s reload' ] && cat node-3.example.com >>reloads\n")
 	writeFile("node-3.example.com", "192.0.2.1\n")
-	command := exec.CommandContext(t.Context(), require.Value(filepath.Abs("nginx/follow-nodes")), require.Value(filepath.Abs("nginx/acfl.conf")))
+	command := exec.CommandContext(t.Context(), require.Value(filepath.Abs("nginx/follow-nodes")),
+		require.Value(filepath.Abs("nginx/acfl.conf")))
 	command.Dir, command.Env = directory, append(os.Environ(), "PATH="+directory+":"+os.Getenv("PATH"))
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })

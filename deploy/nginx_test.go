@@ -45,7 +45,8 @@ func startProxyForAddresses(t *testing.T, nodes *localcluster.Cluster, firstAddr
 		"proxy_cache acfl_models;", "proxy_cache acfl_models; add_header X-Cache-Status $upstream_cache_status;",
 		"acfl.example.com", "localhost", "listen 443", "listen unix:"+socket, "/var/cache/acfl", "cache",
 		"/etc/acfl-proxy/ca.pem", nodes.CredentialFiles.CAFile,
-		"/etc/acfl-proxy/certificate.pem", filepath.Join(nodeDirectory, "node.pem"), "/etc/acfl-proxy/key.pem", filepath.Join(nodeDirectory, "node-key.pem"),
+		"/etc/acfl-proxy/certificate.pem", filepath.Join(nodeDirectory, "node.pem"),
+		"/etc/acfl-proxy/key.pem", filepath.Join(nodeDirectory, "node-key.pem"),
 	).Replace(readFile(t, "nginx/acfl.conf"))
 	startNginx(t, directory, site)
 	transport := client.NewTransport(nodes.Credentials.RootCAs)
@@ -85,7 +86,8 @@ func (p proxy) expectReply(status int, cacheStatus, token, methodAndPath string,
 	defer reply.Body.Close()
 	body := require.Value(io.ReadAll(reply.Body))
 	if actual := reply.Header.Get("X-Cache-Status"); reply.StatusCode != status || actual != cacheStatus {
-		p.t.Fatalf("%s %q: status %d, cache status %q and body %.200q, expected %d and %q", methodAndPath, headers, reply.StatusCode, actual, body, status, cacheStatus)
+		p.t.Fatalf("%s %q: status %d, cache status %q and body %.200q, expected %d and %q",
+			methodAndPath, headers, reply.StatusCode, actual, body, status, cacheStatus)
 	}
 	return reply.Header, body
 }
@@ -95,11 +97,15 @@ func TestNginxCachesOnlyModels(t *testing.T) {
 	nodes, taskID := startActiveNode(t)
 	p := startProxy(t, nodes)
 	deviceToken, otherToken := require.Value(nodes.Credentials.IssueClientToken("device")), require.Value(nodes.Credentials.IssueClientToken("other"))
-	checkIn, _ := p.expectReply(204, "", deviceToken, "POST /v1/clients/device/checkins", api.HeaderTask, taskID, "Prefer", api.PreferMinimal)
+	checkIn, _ := p.expectReply(204, "", deviceToken,
+		"POST /v1/clients/device/checkins", api.HeaderTask, taskID, "Prefer", api.PreferMinimal)
 
-	admin := require.Value(client.NewAdmin(client.Options{Endpoints: nodes.GetEndpoints(), Task: "emoji", RootCAs: nodes.Credentials.RootCAs}, nodes.Credentials.AdminToken))
+	admin := require.Value(client.NewAdmin(client.Options{
+		Endpoints: nodes.GetEndpoints(), Task: "emoji", RootCAs: nodes.Credentials.RootCAs,
+	}, nodes.Credentials.AdminToken))
 	defer admin.Close()
-	require.Value(admin.CreateTask(t.Context(), require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"weight": {2}}}))))
+	require.Value(admin.CreateTask(t.Context(),
+		require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"weight": {2}}}))))
 
 	for _, path := range []string{checkIn.Get(api.HeaderModelURL), "/tasks/emoji/v1/task/reference", "/v1/task/reference", "/v1/task/reference?form=compact", "/v1/task/reference?form=compact&compression=planes"} {
 		request := "GET " + path

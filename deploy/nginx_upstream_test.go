@@ -105,7 +105,8 @@ func TestNginxTimesOutSilentNodeBeforeClientDoes(t *testing.T) {
 	var requests sync.WaitGroup
 	for methodAndPath, expectedStatus := range map[string]int{
 		"GET /v1/task": 200, "GET /v1/models/name": 200, "GET /v1/groups/1/model": 504, "GET /v1/clients/device/updates/latest": 504,
-		"PUT /v1/clients/device/updates/1": 504, "POST /v1/clients/device/evaluations": 504, "POST /tasks/emoji/v1/clients/a%2Fb/checkins": 504,
+		"PUT /v1/clients/device/updates/1": 504, "POST /v1/clients/device/evaluations": 504,
+		"POST /tasks/emoji/v1/clients/a%2Fb/checkins": 504,
 	} {
 		requests.Go(func() {
 			method, path, _ := strings.Cut(methodAndPath, " ")

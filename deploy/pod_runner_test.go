@@ -155,9 +155,11 @@ func (r *podRunner) createVolumes(pod podSpec) map[string]string {
 		}
 		require.NoError(r.t, os.MkdirAll(directory, 0o700))
 		files, exists := r.secrets[volume.Secret.SecretName]
-		require.True(r.t, exists || volume.Secret.Optional || volume.Secret.SecretName == "", "the Secret %s is missing", volume.Secret.SecretName)
+		require.True(r.t, exists || volume.Secret.Optional || volume.Secret.SecretName == "",
+			"the Secret %s is missing", volume.Secret.SecretName)
 		for name, content := range files {
-			require.NoError(r.t, os.WriteFile(filepath.Join(directory, name), require.Value(base64.StdEncoding.DecodeString(content)), 0o400))
+			require.NoError(r.t, os.WriteFile(filepath.Join(directory, name),
+				require.Value(base64.StdEncoding.DecodeString(content)), 0o400))
 		}
 		directories[volume.Name] = directory
 	}

@@ -33,7 +33,9 @@ func TestNginxServesPublishedModelsWhileTheClusterIsDown(t *testing.T) {
 		require.Value(device.Upload(ctx, require.Value(device.CheckIn(ctx, signature)), update))
 	}
 	require.Value(admin.Flush(ctx, api.FlushRequest{}))
-	publisher := require.Value(publish.Open(admin, publish.Options{Directory: filepath.Join(directory, "acfl-models"), Encoding: api.EncodingI8}))
+	publisher := require.Value(publish.Open(admin, publish.Options{
+		Directory: filepath.Join(directory, "acfl-models"), Encoding: api.EncodingI8,
+	}))
 	defer publisher.Close()
 	require.Value(publisher.Publish(ctx, true))
 	require.NoError(t, nodes.Kill(1))
@@ -44,7 +46,9 @@ func TestNginxServesPublishedModelsWhileTheClusterIsDown(t *testing.T) {
 		DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) },
 	}}
 	defer httpClient.CloseIdleConnections()
-	selectOptions := client.SelectOptions{BaseURL: "http://localhost/acfl-models", StateDirectory: t.TempDir(), Locale: "de_LI", HTTPClient: httpClient}
+	selectOptions := client.SelectOptions{
+		BaseURL: "http://localhost/acfl-models", StateDirectory: t.TempDir(), Locale: "de_LI", HTTPClient: httpClient,
+	}
 	selection := require.Value(client.SelectModel(ctx, selectOptions, func(model *client.Model) (float64, error) {
 		return 100 - 10*float64(model.Parameters["w"][0]), nil
 	}))

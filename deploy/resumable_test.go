@@ -82,7 +82,8 @@ func (p *phone) sendAttempt(offset int, receipt *api.Receipt) (http.Response, er
 	if offset > 0 {
 		method, header = http.MethodPost, fmt.Sprintf("%s%s: %d\r\n", header, api.HeaderUploadOffset, offset)
 	}
-	_, err = fmt.Fprintf(connection, "%s %s HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n", method, p.url, header, len(p.body)-offset)
+	_, err = fmt.Fprintf(connection, "%s %s HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n",
+		method, p.url, header, len(p.body)-offset)
 	for part := range slices.Chunk(p.body[offset:], *uploadRate/20) {
 		time.Sleep(time.Second / 20)
 		if len(p.resetOffsets) > 0 && offset >= p.resetOffsets[0] {
@@ -123,7 +124,8 @@ func startUploadFixture(t *testing.T) *uploadFixture {
 		NodeCount: 3, Secure: true, Configure: func(c *config.Config) { c.Grouping.InitialSeeds, c.Grouping.SpareSeeds = 2, 0 },
 	})
 	f := &uploadFixture{T: t, nodes: nodes, client: &http.Client{Transport: client.NewTransport(nodes.Credentials.RootCAs)}}
-	f.admin = require.Value(client.NewAdmin(client.Options{Endpoints: nodes.GetEndpoints(), RootCAs: nodes.Credentials.RootCAs}, nodes.Credentials.AdminToken))
+	f.admin = require.Value(
+		client.NewAdmin(client.Options{Endpoints: nodes.GetEndpoints(), RootCAs: nodes.Credentials.RootCAs}, nodes.Credentials.AdminToken))
 	t.Cleanup(f.admin.Close)
 	values := make([]float32, *parameterCount)
 	for index := range values {
@@ -165,7 +167,9 @@ func (f *uploadFixture) checkIn(nodeIndex int, clientID string) (http.Header, er
 	var builder tensor.Builder
 	builder.AddFloats(api.SignatureTensor, []int{1}, []float32{1}, tensor.F32)
 	reply, err := f.sendRequest(nodeIndex, http.MethodPost, "/v1/clients/"+clientID+"/checkins", header, builder.Encode())
-	return http.Header{"Authorization": header["Authorization"], api.HeaderTicket: {reply.Get(api.HeaderTicket)}, api.HeaderExampleCount: {"1"}}, err
+	return http.Header{
+		"Authorization": header["Authorization"], api.HeaderTicket: {reply.Get(api.HeaderTicket)}, api.HeaderExampleCount: {"1"},
+	}, err
 }
 
 // runOtherClients uploads at otherRate in an open loop until ctx ends, and returns the sorted latencies of the successes.

@@ -94,7 +94,8 @@ func TestOnlyMigrationKnowsEarlierFormats(t *testing.T) {
 	callers := []string{modulePath + "internal/serve/node", modulePath + "internal/storage/backup"}
 	for importer, imports := range listImports(t) {
 		for _, imported := range imports {
-			isAllowed := strings.HasPrefix(importer, migrationPath) || slices.Contains(callers, importer) && imported != migrationPath+"/format4pb"
+			isAllowed := strings.HasPrefix(importer, migrationPath) ||
+				slices.Contains(callers, importer) && imported != migrationPath+"/format4pb"
 			if strings.HasPrefix(imported, migrationPath) && !isAllowed {
 				t.Errorf("%s imports %s", importer, imported)
 			}

@@ -77,7 +77,8 @@ func (d *disturbance) sendUploads(ctx context.Context, clientID string) error {
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	for reader := bufio.NewReader(connection); ; {
-		_, err := fmt.Fprintf(connection, "PUT /v1/clients/%s/updates/1 HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n",
+		_, err := fmt.Fprintf(connection,
+			"PUT /v1/clients/%s/updates/1 HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n",
 			clientID, d.address, token, updateBytes)
 		for offset := 0; err == nil && offset < d.sentBytes && (offset == 0 || syncutil.Sleep(ctx, time.Second)); offset += d.chunkBytes {
 			_, err = connection.Write(zeros[offset:min(offset+d.chunkBytes, d.sentBytes)])

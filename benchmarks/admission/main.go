@@ -52,7 +52,9 @@ func runExperiment(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	node := cluster.GetNodes()[0]
-	load := &disturbance{scenario: selected, address: strings.TrimPrefix(node.URL, "https://"), credentials: cluster.Credentials, replyCounts: map[int]int{}}
+	load := &disturbance{
+		scenario: selected, address: strings.TrimPrefix(node.URL, "https://"), credentials: cluster.Credentials, replyCounts: map[int]int{},
+	}
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	var clients sync.WaitGroup
 	for index := range selected.connectionCount {
@@ -86,7 +88,8 @@ type benchReport struct {
 func runBench(ctx context.Context, cluster *localcluster.Cluster) (report benchReport, err error) {
 	path := filepath.Join(cluster.Directory, "report.json")
 	bench := exec.CommandContext(ctx, *executable, "bench", "--operator-dir", cluster.GetOperatorDirectory(), "--encoding", "f32",
-		"--rate", fmt.Sprint(*checkInRate), "--warm-up", (rampDuration + 2*time.Second).String(), "--duration", duration.String(), "--report", path)
+		"--rate", fmt.Sprint(*checkInRate), "--warm-up", (rampDuration + 2*time.Second).String(),
+		"--duration", duration.String(), "--report", path)
 	if output, err := bench.CombinedOutput(); err != nil {
 		return report, fmt.Errorf("acfl bench: %w\n%s", err, output)
 	}

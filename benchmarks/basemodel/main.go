@@ -84,7 +84,9 @@ func runBenchmark(ctx context.Context) (err error) {
 	return err
 }
 
-func replayTask(ctx context.Context, w *workload.Workload, options simulate.ClusterOptions, onEpoch func(simulate.Progress) error) (*simulate.Run, error) {
+func replayTask(
+	ctx context.Context, w *workload.Workload, options simulate.ClusterOptions, onEpoch func(simulate.Progress) error,
+) (*simulate.Run, error) {
 	w.Trace = slices.DeleteFunc(w.Trace, func(row workload.CheckIn) bool {
 		return max(row.FetchSeconds, row.UploadSeconds) > *durationHours*secondsPerHour
 	})
@@ -138,7 +140,8 @@ func printResults(communities map[string][]int, before, after *simulate.Run) {
 	}
 	printRow("small", smallClients)
 	printRow("all", allClients)
-	fmt.Printf("groups: %d, then %d; updates: %d acknowledged, %d applied\n", before.LiveGroupCount, after.LiveGroupCount, after.AcknowledgedCount, after.AppliedCount)
+	fmt.Printf("groups: %d, then %d; updates: %d acknowledged, %d applied\n",
+		before.LiveGroupCount, after.LiveGroupCount, after.AcknowledgedCount, after.AppliedCount)
 	for _, event := range after.Events {
 		fmt.Printf("hour %.1f: %s\n", event.TaskTimeSeconds/secondsPerHour, event.Description)
 	}

@@ -52,7 +52,8 @@ func runExperiment(ctx context.Context) (err error) {
 	}
 	count := int(*rate * duration.Seconds())
 	loadedSeconds, err := measureCPUSeconds(cluster, func() error { return sendCheckIns(cluster, taskID, count) })
-	fmt.Printf("idle: %.2f cores; a deferred check-in: %.3f ms\n", idleSeconds/duration.Seconds(), 1000*(loadedSeconds-idleSeconds)/float64(count))
+	fmt.Printf("idle: %.2f cores; a deferred check-in: %.3f ms\n",
+		idleSeconds/duration.Seconds(), 1000*(loadedSeconds-idleSeconds)/float64(count))
 	return err
 }
 

@@ -111,7 +111,8 @@ func (b *benchmark) replayWorkload(ctx context.Context) (_ *simulate.Run, err er
 		return nil, err
 	}
 	population.OmitsLocalLoss = true
-	backend, err := simulate.ConnectCluster(ctx, b.workload, simulate.ClusterOptions{Endpoints: cluster.GetEndpoints(), GetLocale: b.getLocale})
+	backend, err := simulate.ConnectCluster(ctx, b.workload,
+		simulate.ClusterOptions{Endpoints: cluster.GetEndpoints(), GetLocale: b.getLocale})
 	if err != nil {
 		return nil, err
 	}
@@ -192,6 +193,7 @@ func (b *benchmark) printResults(run *simulate.Run, clientCounts map[string]int)
 			}
 		}
 		fmt.Printf("%s\t%d\t%.3f\t%.3f\t%+.3f\t%.3f\t%.0f%%\t%.1f\n",
-			name, clientCounts[name], trainingLoss, inferenceLoss, inferenceLoss-trainingLoss, initialLoss, 100*sameGroupShare, newModelCount)
+			name, clientCounts[name], trainingLoss, inferenceLoss,
+			inferenceLoss-trainingLoss, initialLoss, 100*sameGroupShare, newModelCount)
 	}
 }

@@ -24,7 +24,9 @@ type pairedBackend struct {
 // measureDirectCost replays the trace on exact, whose encodings are F32, and prints what I8 signatures
 // would change with the same seeds and models.
 func measureDirectCost(ctx context.Context, label string, population *simulate.Population, exact *encodedBackend) (*simulate.Run, error) {
-	b := &pairedBackend{encodedBackend: exact, population: population, quantized: signatureCodec{offset: exact.signature.offset, dtype: tensor.I8}}
+	b := &pairedBackend{encodedBackend: exact, population: population, quantized: signatureCodec{
+		offset: exact.signature.offset, dtype: tensor.I8,
+	}}
 	var worstCosts []float64
 	var bestCost float64
 	run, err := simulate.Replay(ctx, population, b, simulate.ReplayOptions{OnEpoch: func(progress simulate.Progress) error {

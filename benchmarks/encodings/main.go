@@ -82,7 +82,9 @@ func (e experiment) replayTriples(ctx context.Context, seed uint64) (reports []*
 	}
 	codec := signatureCodec{offset: e.drawOffset(population, seed)}
 	for index, triple := range e.triples {
-		backend := &encodedBackend{Backend: newBackend(population, e.hasTrueGroups, seed), tensors: w.Tensors, task: population.Task, signature: codec}
+		backend := &encodedBackend{
+			Backend: newBackend(population, e.hasTrueGroups, seed), tensors: w.Tensors, task: population.Task, signature: codec,
+		}
 		if err := backend.setEncodings(triple); err != nil {
 			return nil, err
 		}
@@ -98,7 +100,8 @@ func (e experiment) replayTriples(ctx context.Context, seed uint64) (reports []*
 		}
 		report := simulate.NewReport(w, run, nil)
 		reports = append(reports, report)
-		printCosts(fmt.Sprintf("%s, recovered %d, loss %.4f", label, report.RecoveredCount, report.MeanLoss), [][]*simulate.Report{reports}, index)
+		printCosts(fmt.Sprintf("%s, recovered %d, loss %.4f", label, report.RecoveredCount, report.MeanLoss),
+			[][]*simulate.Report{reports}, index)
 	}
 	return reports, nil
 }

@@ -70,7 +70,8 @@ func main() {
 	}
 }
 
-// measureFault prints each community's initial loss, its loss when the fault starts, its largest rise in any later hour, and its final loss.
+// measureFault prints each community's initial loss, its loss when the fault starts, its largest rise in any later
+// hour, and its final loss.
 func measureFault(population *simulate.Population, fault string, seed uint64) error {
 	w, config := population.Workload, grouping.DefaultConfig()
 	var names []string
@@ -90,7 +91,8 @@ func measureFault(population *simulate.Population, fault string, seed uint64) er
 	})
 	startSeconds, nextScoreSeconds, losses := w.ComputeDuration()/2, w.ComputeDuration()/2, map[string][]float64{}
 	alterUpload := func(upload *simulate.Upload) {
-		if upload.ServedLoss, upload.LocalLoss = nil, nil; upload.AtSeconds > startSeconds && getCommunity(upload.Client) == faultyCommunity {
+		if upload.ServedLoss, upload.LocalLoss = nil, nil; upload.AtSeconds > startSeconds &&
+			getCommunity(upload.Client) == faultyCommunity {
 			faults[fault](upload.Delta)
 		}
 	}
@@ -109,7 +111,8 @@ func measureFault(population *simulate.Population, fault string, seed uint64) er
 	for _, name := range names {
 		series := losses[name]
 		fmt.Printf("%-8s  %-16s  %3d clients  initial %.3f  start %.3f  rise %.3f  end %.3f\n",
-			fault, name, len(clients[name]), computeLoss(clients[name], w.InitialParameters), series[0], slices.Max(series)-series[0], series[len(series)-1])
+			fault, name, len(clients[name]), computeLoss(clients[name], w.InitialParameters),
+			series[0], slices.Max(series)-series[0], series[len(series)-1])
 	}
 	return nil
 }

@@ -78,7 +78,9 @@ func TestReportCountsLateAndMissingMessages(t *testing.T) {
 	p := &publisher{
 		loadOptions:          loadOptions{warmUp: time.Second, duration: time.Second},
 		measuredArrivalCount: 4,
-		acknowledgments:      []acknowledgment{{0, 900 * millisecond}, {1000 * millisecond, 1010 * millisecond}, {1900 * millisecond, 2400 * millisecond}},
+		acknowledgments: []acknowledgment{
+			{0, 900 * millisecond}, {1000 * millisecond, 1010 * millisecond}, {1900 * millisecond, 2400 * millisecond},
+		},
 	}
 	expected := loadReport{MessagesPerSecond: 1, AckP50: 10, AckP99: 500, AckMax: 500, OnTimeShare: 0.25, AcknowledgedCount: 3}
 	if actual := *p.buildReport(); actual != expected {

@@ -73,7 +73,8 @@ func createStreams(ctx context.Context, t *topology) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	var js jetstream.JetStream
-	if err := retryUntilSuccess(ctx, func(context.Context) (err error) { js, err = connectToServer(t.servers[0]); return err }); err != nil {
+	if err := retryUntilSuccess(ctx,
+		func(context.Context) (err error) { js, err = connectToServer(t.servers[0]); return err }); err != nil {
 		return err
 	}
 	defer js.Conn().Close()

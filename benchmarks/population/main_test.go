@@ -18,7 +18,9 @@ func TestRestoredClusterKnowsEveryBenchmarkClient(t *testing.T) {
 	var file bytes.Buffer
 	for _, isRestored := range []bool{false, true} {
 		cluster := clustertest.Start(t, localcluster.Options{NodeCount: 3, Secure: true, Executable: executable})
-		admin, err := client.NewAdmin(client.Options{Endpoints: cluster.GetEndpoints(), RootCAs: cluster.Credentials.RootCAs}, cluster.Credentials.AdminToken)
+		admin, err := client.NewAdmin(client.Options{
+			Endpoints: cluster.GetEndpoints(), RootCAs: cluster.Credentials.RootCAs,
+		}, cluster.Credentials.AdminToken)
 		require.NoError(t, err)
 		defer admin.Close()
 		if isRestored {

@@ -67,7 +67,9 @@ func BenchmarkClientTable(b *testing.B) {
 			r.publishEpoch()
 		}
 	}
-	for unit, duration := range map[string]time.Duration{"cpu": storetest.ReadCPUTime(b) - startCPU, "apply": r.applyDuration, "ingress-read": readDuration} {
+	for unit, duration := range map[string]time.Duration{
+		"cpu": storetest.ReadCPUTime(b) - startCPU, "apply": r.applyDuration, "ingress-read": readDuration,
+	} {
 		b.ReportMetric(float64(duration.Microseconds())/float64(updateCount), unit+"-µs/update")
 	}
 }
@@ -187,7 +189,9 @@ func (r *tableReplica) publishEpoch() {
 		tally.AppliedCount++
 		tally.Checksum += ledger.HashUpdate(update.Attempt, update.BodyDigest)
 	}
-	seed := &ledgerpb.Seed{Id: 1, ReleasedUpdateCount: r.ledger.GetLedger(ledger.DefaultTaskNumber).GetView().Counters.Accepted - *tableClientCount}
+	seed := &ledgerpb.Seed{
+		Id: 1, ReleasedUpdateCount: r.ledger.GetLedger(ledger.DefaultTaskNumber).GetView().Counters.Accepted - *tableClientCount,
+	}
 	publish := &ledgerpb.Publish{Epoch: epoch, Seeds: []*ledgerpb.Seed{seed}, NextSeedId: 2, Tallies: []*ledgerpb.Tally{tally}}
 	r.applyCommands(&ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: publish}})
 	if index := r.applied.Position.Index; index > retainedLogLength+1 {

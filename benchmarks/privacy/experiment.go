@@ -43,8 +43,9 @@ func (e experiment) configureGrouping(settings *grouping.Config) {
 
 func (e experiment) runInProcess(ctx context.Context) error {
 	options := inprocess.Options{
-		Config: grouping.DefaultConfig(), InitialParameters: e.population.Workload.InitialParameters, Layout: engine.GetLayout(e.population.Task),
-		Seed: *seed, IsCohortMember: e.isCohortMember,
+		Config: grouping.DefaultConfig(), InitialParameters: e.population.Workload.InitialParameters,
+		Layout: engine.GetLayout(e.population.Task),
+		Seed:   *seed, IsCohortMember: e.isCohortMember,
 	}
 	e.configureGrouping(&options.Config)
 	if selected := e.selectPrivacy(); selected != nil {
@@ -55,14 +56,17 @@ func (e experiment) runInProcess(ctx context.Context) error {
 
 func (e experiment) runOnCluster(ctx context.Context) error {
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
-		NodeCount: *nodeCount, Secure: true, Executable: *executable, Configure: func(node *config.Config) { e.configureGrouping(&node.Grouping) },
+		NodeCount: *nodeCount, Secure: true, Executable: *executable, Configure: func(node *config.Config) {
+			e.configureGrouping(&node.Grouping)
+		},
 	})
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
 	backend, err := simulate.ConnectCluster(ctx, e.population.Workload, simulate.ClusterOptions{
-		Endpoints: cluster.GetEndpoints(), Credentials: cluster.Credentials, RetryLog: os.Stderr, Privacy: e.selectPrivacy(), IsCohortMember: e.isCohortMember,
+		Endpoints: cluster.GetEndpoints(), Credentials: cluster.Credentials,
+		RetryLog: os.Stderr, Privacy: e.selectPrivacy(), IsCohortMember: e.isCohortMember,
 	})
 	if err != nil {
 		return err

@@ -21,7 +21,8 @@ type community struct {
 	clients    []int
 }
 
-// generateWorkload returns a large and a small language, a large and a small dialect of the first, and an almost empty dialect of the second.
+// generateWorkload returns a large and a small language, a large and a small dialect of the first, and an almost empty
+// dialect of the second.
 func generateWorkload(participation float64) (*workload.Workload, []community, error) {
 	mixture := workload.DefaultMixture()
 	mixture.CommunityCount, mixture.DialectCount, mixture.MinCommunitySize, mixture.ClientCount = 5, 3, *largeCount, 5**largeCount
@@ -63,7 +64,9 @@ func generateTrace(clientCount int, participation float64) (trace []workload.Che
 				stalenessSeconds = random.Float64() * windowSeconds
 			}
 			if random.Float64() < participation {
-				trace = append(trace, workload.CheckIn{Client: client, FetchSeconds: max(uploadSeconds-stalenessSeconds, 0), UploadSeconds: uploadSeconds})
+				trace = append(trace, workload.CheckIn{
+					Client: client, FetchSeconds: max(uploadSeconds-stalenessSeconds, 0), UploadSeconds: uploadSeconds,
+				})
 			}
 		}
 	}

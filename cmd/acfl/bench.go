@@ -80,13 +80,15 @@ func (f *benchFlags) registerFlags(command *cobra.Command) {
 	flags, config := command.Flags(), &f.options.Config
 	flags.StringVar(&f.reportFile, "report", "", "`file` for the JSON report")
 	flags.Float64Var(&config.Rate, "rate", 667, "check-ins a second that upload, of all shards together")
-	flags.BoolVar(&f.isKeyboard, "keyboard", false, "default to the load of a keyboard's fleet: "+strings.Join(keyboardDefaults, " ")+" and a --checkin-rate of 3 times --rate")
+	flags.BoolVar(&f.isKeyboard, "keyboard", false,
+		"default to the load of a keyboard's fleet: "+strings.Join(keyboardDefaults, " ")+" and a --checkin-rate of 3 times --rate")
 	flags.Float64Var(&config.CheckInRate, "checkin-rate", 0, "all check-ins a second; those beyond the ones that download get no model")
 	flags.BoolVar(&config.IsPaced, "paced", false, "train exactly the check-ins that the cluster invites, instead of --rate")
 	flags.Float64Var(&config.FetchOnlyShare, "fetch-only-share", 0, "share of the downloads that are followed by no upload")
 	flags.Float64Var(&config.FirstShare, "first-share", 0, "share of the uploads from new installations, which download the reference")
 	flags.Float64Var(&config.StaleShare, "stale-share", 0.2, "share of the uploads that are 1 to 6 hours stale, with --history")
-	flags.Float64Var(&config.DeltaBits, "delta-bits", 0, "use a keyboard's model, whose packed deltas take this many bits a parameter, and decode no download")
+	flags.Float64Var(&config.DeltaBits, "delta-bits", 0,
+		"use a keyboard's model, whose packed deltas take this many bits a parameter, and decode no download")
 	flags.IntVar(&config.ActiveGroupCount, "active-groups", 0, "number of hidden groups that get load (default: all)")
 	flags.StringVar(&f.historyFile, "history", "", "`file` that 'acfl bench age' writes, with the bases and tickets that phones hold")
 	flags.DurationVar(&f.censusInterval, "census-interval", 0, "time between counts of the recovered communities (default: none)")
@@ -95,20 +97,26 @@ func (f *benchFlags) registerFlags(command *cobra.Command) {
 	flags.DurationVar(&f.drain, "drain", time.Minute, "longest wait for outstanding uploads at the end")
 	flags.IntVar(&config.ClientCount, "clients", 2_000_000, "client count; 20% of them send 70% of the updates")
 	flags.IntVar(&config.GroupCount, "groups", 30, "number of hidden groups, with Zipf sizes")
-	flags.Float64Var(&config.LargestGroupShare, "largest-group-share", 0, "share of the clients in the largest group (default: its Zipf share)")
+	flags.Float64Var(&config.LargestGroupShare, "largest-group-share", 0,
+		"share of the clients in the largest group (default: its Zipf share)")
 	flags.IntVar(&config.ParameterCount, "parameters", 50_000, "parameter count of the model")
 	flags.IntVar(&config.SignatureSize, "signature-size", task.DefaultSignatureSize, "element count of a signature")
-	flags.StringVar((*string)(&f.encoding), "encoding", "", "f32, f16, bf16, i8 or packed, for all three kinds of body (default: the client library's)")
+	flags.StringVar((*string)(&f.encoding), "encoding", "",
+		"f32, f16, bf16, i8 or packed, for all three kinds of body (default: the client library's)")
 	flags.StringVar((*string)(&config.UploadEncoding), "upload-encoding", "", "overrides --encoding for deltas")
 	flags.StringVar((*string)(&config.DownloadEncoding), "download-encoding", "", "overrides --encoding for models")
 	flags.StringVar((*string)(&config.SignatureEncoding), "signature-encoding", "", "overrides --encoding for signatures")
 	flags.StringVar((*string)(&config.Connections), "connections", string(bench.ConnectionsPooled),
 		"pooled; new (a connection and a full TLS handshake for each check-in); or resumed (new, with TLS resumption)")
-	flags.BoolVar(&config.IsNodeChoiceRandom, "random-nodes", false, "send each check-in to a random node that accepts connections, and obey every Retry-After")
-	flags.Uint64Var(&config.PrivacyWindowSeconds, "privacy-window-s", 0, "make the task differentially private, with a window of this many `seconds`")
+	flags.BoolVar(&config.IsNodeChoiceRandom, "random-nodes", false,
+		"send each check-in to a random node that accepts connections, and obey every Retry-After")
+	flags.Uint64Var(&config.PrivacyWindowSeconds, "privacy-window-s", 0,
+		"make the task differentially private, with a window of this many `seconds`")
 	flags.BoolVar(&config.IsUnchecked, "unchecked", false, "clients take no part in the release check")
-	flags.BoolVar(&config.KeepsBases, "keep-bases", false, "a returning client downloads a packed model as the difference from its last one, as a phone does")
-	flags.IntVar(&config.MaxInFlight, "max-in-flight", 0, "check-ins in flight in one shard, beyond which arrivals are dropped (default: 4096, or 1 GiB of bodies)")
+	flags.BoolVar(&config.KeepsBases, "keep-bases", false,
+		"a returning client downloads a packed model as the difference from its last one, as a phone does")
+	flags.IntVar(&config.MaxInFlight, "max-in-flight", 0,
+		"check-ins in flight in one shard, beyond which arrivals are dropped (default: 4096, or 1 GiB of bodies)")
 	flags.IntVar(&config.ShardCount, "shard-count", 1, "number of processes that share the load")
 	flags.IntVar(&f.options.ShardIndex, "shard-index", 0, "this process's shard, from 0")
 	flags.Int64Var(&f.startUnixSeconds, "start-at", 0, "start of the load in Unix `seconds`; required with several shards")
@@ -133,7 +141,8 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 	config.WarmUpSeconds, config.DurationSeconds, config.DrainSeconds = int(f.warmUp.Seconds()), int(f.duration.Seconds()), int(f.drain.Seconds())
 	config.CensusIntervalSeconds = int(f.censusInterval.Seconds())
 	encodings, err := client.Options{
-		Encoding: f.encoding, UploadEncoding: config.UploadEncoding, DownloadEncoding: config.DownloadEncoding, SignatureEncoding: config.SignatureEncoding,
+		Encoding: f.encoding, UploadEncoding: config.UploadEncoding,
+		DownloadEncoding: config.DownloadEncoding, SignatureEncoding: config.SignatureEncoding,
 	}.ResolveEncodings(config.ParameterCount)
 	if err != nil {
 		return err

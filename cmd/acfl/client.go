@@ -33,14 +33,16 @@ func newClientCommand() *cobra.Command {
 	return newParentCommand("client", "Show a client, or block, unblock or erase it in every task", show,
 		newChange("block", "blocked", "Refuse a client's check-ins and uploads", (*client.Admin).BlockClient),
 		newChange("unblock", "unblocked", "Reverse a block", (*client.Admin).UnblockClient),
-		newChange("erase", "erased", "Delete what the cluster holds about a client, except what deduplication needs", (*client.Admin).EraseClient))
+		newChange("erase", "erased", "Delete what the cluster holds about a client, except what deduplication needs",
+			(*client.Admin).EraseClient))
 }
 
 func printClientStatus(output io.Writer, status api.ClientStatus) {
 	group, receipt, nextUpload := "-", "-", "now"
 	if last := status.Receipt; status.Group != nil {
 		group = status.Group.String()
-		receipt = fmt.Sprintf("sequence %d, epoch %d, %s ago", last.Sequence, last.Epoch, time.Duration(status.ReceiptAgeSeconds)*time.Second)
+		receipt = fmt.Sprintf("sequence %d, epoch %d, %s ago",
+			last.Sequence, last.Epoch, time.Duration(status.ReceiptAgeSeconds)*time.Second)
 	} else if last != nil {
 		receipt = fmt.Sprintf("sequence %d; the rest was erased", last.Sequence)
 	}

@@ -36,7 +36,8 @@ The same --data-dir again restarts the same cluster.`,
 	}
 	flags := up.Flags()
 	flags.IntVar(&options.NodeCount, "nodes", 3, "node count")
-	flags.StringVar(&options.DataDirectory, "data-dir", "", "`directory` for the cluster's files (default: a temporary one, removed at exit)")
+	flags.StringVar(&options.DataDirectory, "data-dir", "",
+		"`directory` for the cluster's files (default: a temporary one, removed at exit)")
 	flags.IntVar(&options.BasePort, "base-port", defaultBasePort, "first of N HTTP ports, which N peer ports follow; 0 selects free ports")
 	flags.BoolVar(&options.Secure, "secure", false, "use TLS and tokens")
 	interval := flags.Duration("epoch-interval", config.DefaultEpochInterval, "epoch_interval of a new cluster's nodes")
@@ -51,7 +52,9 @@ func runLocalCluster(command *cobra.Command, options localcluster.Options, asJSO
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
-	description := localcluster.Description{Nodes: cluster.GetNodes(), OperatorDirectory: cluster.GetOperatorDirectory(), CredentialFiles: cluster.CredentialFiles}
+	description := localcluster.Description{
+		Nodes: cluster.GetNodes(), OperatorDirectory: cluster.GetOperatorDirectory(), CredentialFiles: cluster.CredentialFiles,
+	}
 	path := filepath.Join(cluster.Directory, localcluster.DescriptionFile)
 	if err := atomicfile.Write(path, func(file io.Writer) error { return printJSON(file, description) }); err != nil {
 		return err
@@ -72,5 +75,6 @@ func printClusterDescription(output io.Writer, description localcluster.Descript
 		fmt.Fprintf(output, "Node %d: %s, log %s\n", node.ID, node.URL, node.LogFile)
 	}
 	fmt.Fprintf(output, "Dashboard: %s%s\n", description.Nodes[0].URL, dashboard.Path)
-	fmt.Fprintf(output, "The cluster is ready; Ctrl-C stops it. The other commands reach it with --operator-dir %q\n", description.OperatorDirectory)
+	fmt.Fprintf(output, "The cluster is ready; Ctrl-C stops it. The other commands reach it with --operator-dir %q\n",
+		description.OperatorDirectory)
 }

@@ -44,12 +44,14 @@ func newClusterStatusCommand() *cobra.Command {
 				failure = fmt.Errorf("epoch %d is stalled, so acknowledged updates are not being published", s.Status.StalledEpoch)
 			}
 			// checkMembers reports a repairing node, with the cause.
-			if s.Status == nil || s.Status.State != consensus.StateServing && s.Status.State != api.StateRepairing || s.Status.LeaderID == 0 {
+			if s.Status == nil || s.Status.State != consensus.StateServing && s.Status.State != api.StateRepairing ||
+				s.Status.LeaderID == 0 {
 				failedEndpoints = append(failedEndpoints, s.Endpoint)
 			}
 		}
 		if len(failedEndpoints) > 0 {
-			failure = fmt.Errorf("%d of %d endpoints are not confirmed as serving: %s", len(failedEndpoints), len(statuses), strings.Join(failedEndpoints, ", "))
+			failure = fmt.Errorf("%d of %d endpoints are not confirmed as serving: %s",
+				len(failedEndpoints), len(statuses), strings.Join(failedEndpoints, ", "))
 		} else if failure == nil {
 			failure = errors.Join(checkMembers(statuses), checkTaskProgress(call))
 		}

@@ -32,7 +32,9 @@ func newParentCommand(use, short string, children ...*cobra.Command) *cobra.Comm
 
 // defineCommand makes command print the result of run with printText, or as JSON with --json.
 // Tab characters in the text separate aligned columns. The words of command.Use after the name are the arguments.
-func defineCommand[Result any](command *cobra.Command, run func(ctx context.Context, arguments []string) (Result, error), printText func(io.Writer, Result)) *cobra.Command {
+func defineCommand[Result any](
+	command *cobra.Command, run func(ctx context.Context, arguments []string) (Result, error), printText func(io.Writer, Result),
+) *cobra.Command {
 	asJSON := command.Flags().Bool("json", false, "print the result as JSON")
 	command.Args = validateArgumentCount
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -75,7 +77,9 @@ type operatorCall struct {
 }
 
 // defineOperatorCommand is defineCommand with the connection flags.
-func defineOperatorCommand[Result any](command *cobra.Command, run func(operatorCall) (Result, error), printText func(io.Writer, Result)) *cobra.Command {
+func defineOperatorCommand[Result any](
+	command *cobra.Command, run func(operatorCall) (Result, error), printText func(io.Writer, Result),
+) *cobra.Command {
 	var flags connectionFlags
 	flags.registerFlags(command)
 	command.Flags().Lookup("operator-dir").Usage += " (default: $" + operatorDirectoryVariable + ")"
@@ -100,7 +104,9 @@ func defineOperatorCommand[Result any](command *cobra.Command, run func(operator
 }
 
 func (t *clusterTarget) newAdmin(endpoints []string, retryTimeout time.Duration) (*client.Admin, error) {
-	return client.NewAdmin(client.Options{Endpoints: endpoints, RootCAs: t.Credentials.RootCAs, RetryTimeout: retryTimeout}, t.Credentials.AdminToken)
+	return client.NewAdmin(client.Options{
+		Endpoints: endpoints, RootCAs: t.Credentials.RootCAs, RetryTimeout: retryTimeout,
+	}, t.Credentials.AdminToken)
 }
 
 // parseID parses the positional argument name as a positive integer.

@@ -32,7 +32,8 @@ The demo ends with each community's loss beside that of local training and of on
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, output, mixture := command.Context(), command.OutOrStdout(), newDemoMixture()
-			fmt.Fprintf(output, "Generating %d hidden communities. %d of them are small dialects of the largest ones, and %d appears late.\n",
+			fmt.Fprintf(output,
+				"Generating %d hidden communities. %d of them are small dialects of the largest ones, and %d appears late.\n",
 				mixture.CommunityCount, mixture.DialectCount, mixture.LateCommunityCount)
 			w, err := workload.Generate(mixture, s.seed)
 			if err != nil {

@@ -29,6 +29,7 @@ the alarm in "acfl status" names the epoch. It is refused until every voter answ
 		func(output io.Writer, reply api.FlushReply) {
 			fmt.Fprintf(output, "Published version %d\n", reply.Version)
 		})
-	flush.Flags().DurationVar(&advance, "advance", 0, "add this to the task time, to replay a trace in compressed time; idle groups can retire")
+	flush.Flags().DurationVar(&advance, "advance", 0,
+		"add this to the task time, to replay a trace in compressed time; idle groups can retire")
 	return newParentCommand("epoch", "Flush or discard an epoch", flush, discard)
 }

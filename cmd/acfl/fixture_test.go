@@ -203,7 +203,8 @@ func (c *testCluster) sendRequest(nodeIndex int, token, target string, body []by
 func (c *testCluster) requireCode(reply httpReply, expected api.Code) {
 	c.t.Helper()
 	if reply.code != expected {
-		c.t.Fatalf("%s %s: got status %d with %.300q, expected code %q", reply.Request.Method, reply.Request.URL, reply.StatusCode, reply.body, expected)
+		c.t.Fatalf("%s %s: got status %d with %.300q, expected code %q",
+			reply.Request.Method, reply.Request.URL, reply.StatusCode, reply.body, expected)
 	}
 }
 
@@ -221,7 +222,8 @@ func (c *testCluster) newClient(id string) testClient {
 }
 
 func (c *testClient) checkIn(signature testTensor) httpReply {
-	reply := c.cluster.sendRequest(c.nodeIndex, c.token, "POST /v1/clients/"+c.id+"/checkins", encodeTensors(signature), api.HeaderTask, c.cluster.taskID)
+	reply := c.cluster.sendRequest(c.nodeIndex, c.token, "POST /v1/clients/"+c.id+"/checkins",
+		encodeTensors(signature), api.HeaderTask, c.cluster.taskID)
 	c.ticket = reply.Header.Get(api.HeaderTicket)
 	return reply
 }

@@ -40,7 +40,8 @@ func TestGraphAndExternalTensorsSurviveNodeLossRestoreAndExport(t *testing.T) {
 	c.requireOutput("Wrote", "backup", getPath("backup"))
 	c.requireOutput("restore", "restore", getPath("backup"), "--task", "restored")
 	c.requireOutput("Wrote", "model", "export", receipt.Group, getPath("export"), "--graph", getPath("exported-graph"))
-	c.requireOutput("Graph:", "task", "create", getPath("export"), "--graph", getPath("exported-graph"), "--task", "v2", "--from", "default")
+	c.requireOutput("Graph:", "task", "create", getPath("export"),
+		"--graph", getPath("exported-graph"), "--task", "v2", "--from", "default")
 
 	for _, taskName := range []string{"default", "restored", "v2"} {
 		options := client.Options{
@@ -55,7 +56,8 @@ func TestGraphAndExternalTensorsSurviveNodeLossRestoreAndExport(t *testing.T) {
 
 		options.ExternalTensors = require.Value(client.DecodeTensors(encodeTensors(base)))
 		cluster := require.Value(client.Connect(t.Context(), options))
-		if frozen := cluster.GetReference().Frozen; len(frozen) != 2 || !bytes.Equal(frozen["base"].Data, options.ExternalTensors["base"].Data) {
+		if frozen := cluster.GetReference().Frozen; len(frozen) != 2 ||
+			!bytes.Equal(frozen["base"].Data, options.ExternalTensors["base"].Data) {
 			t.Errorf("task %s has the frozen tensors %v, expected base and mask", taskName, frozen)
 		}
 		if !bytes.Equal(require.Value(cluster.GetGraph(t.Context())), graph) {

@@ -48,16 +48,19 @@ func printGroups(output io.Writer, list api.GroupList) {
 			}
 			checkpoints = append(checkpoints, text)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%d\t%.1f\t%s\t%s\t%s\t%s\t%t\t%s\t%s", group.GetLabel().FormatID(), cmp.Or(group.Name, "-"), group.AppliedUpdateCount, group.Support,
+		fmt.Fprintf(output, "%s\t%s\t%d\t%.1f\t%s\t%s\t%s\t%s\t%t\t%s\t%s", group.GetLabel().FormatID(),
+			cmp.Or(group.Name, "-"), group.AppliedUpdateCount, group.Support,
 			formatEstimate(group.ServedLoss), formatEstimate(group.LocalLoss), formatEstimate(group.WorseThanLocalShare),
 			formatSeconds(group.IdleSeconds), group.Pinned, formatLocales(group.Locales), cmp.Or(strings.Join(checkpoints, ","), "-"))
-		fmt.Fprintf(output, "\t%d (%.1f%%)\t%s\t%s%s\n", group.ActiveClientCount, 100*group.FleetShare, formatSeconds(group.UploadIntervalSeconds),
+		fmt.Fprintf(output, "\t%d (%.1f%%)\t%s\t%s%s\n",
+			group.ActiveClientCount, 100*group.FleetShare, formatSeconds(group.UploadIntervalSeconds),
 			formatFailures(group.FailureShares), formatMetricCells(names, getMetricMeans(group)))
 	}
 	fmt.Fprintf(output, "Version %d: %d groups, %d spare seeds\n", list.Version, len(list.Groups), list.SpareSeedCount)
 	for _, group := range list.Groups {
 		if transition := group.Transition; transition != nil {
-			fmt.Fprintf(output, "Group %s is in transition: %d of %d required clients have migrated\n", group.GetLabel(), transition.MigratedClientCount, transition.RequiredClientCount)
+			fmt.Fprintf(output, "Group %s is in transition: %d of %d required clients have migrated\n",
+				group.GetLabel(), transition.MigratedClientCount, transition.RequiredClientCount)
 		}
 	}
 }
@@ -96,7 +99,8 @@ func (call operatorCall) resolveGroup(argumentName, reference string) (uint64, e
 	return 0, fmt.Errorf(`%s: no group has the ID or name %q; "acfl groups" lists them`, argumentName, reference)
 }
 
-// newGroupOperationCommand returns "TYPE GROUP", and the operation to which further flags can be bound. A flag --into selects the successor.
+// newGroupOperationCommand returns "TYPE GROUP", and the operation to which further flags can be bound.
+// A flag --into selects the successor.
 func newGroupOperationCommand(eventType api.EventType, short string) (*cobra.Command, *api.Operation) {
 	command, operation := &cobra.Command{Use: string(eventType) + " GROUP", Short: short}, &api.Operation{Type: eventType}
 	return defineOperation(command, func(call operatorCall) (_ api.Operation, err error) {
@@ -137,9 +141,11 @@ func printHistory(output io.Writer, history api.GroupHistory) {
 		releaseNumbers[release.Version] = release.ReleaseCount
 	}
 	names := listMetricNames(history.Samples, func(sample api.GroupSample) map[string]float64 { return sample.Metrics })
-	fmt.Fprintln(output, "TIME\tVERSION\tRELEASE\tUPDATES\tSUPPORT\tSERVED LOSS\tLOCAL LOSS\tWORSE SHARE\tFAILURES"+formatMetricHeadings(names))
+	fmt.Fprintln(output,
+		"TIME\tVERSION\tRELEASE\tUPDATES\tSUPPORT\tSERVED LOSS\tLOCAL LOSS\tWORSE SHARE\tFAILURES"+formatMetricHeadings(names))
 	for _, sample := range history.Samples {
-		fmt.Fprintf(output, "%s\t%d\t%s\t%d\t%.1f\t%s\t%s\t%s\t%s%s\n", formatTime(sample.Time), sample.Version, formatID(releaseNumbers[sample.Version]),
+		fmt.Fprintf(output, "%s\t%d\t%s\t%d\t%.1f\t%s\t%s\t%s\t%s%s\n", formatTime(sample.Time),
+			sample.Version, formatID(releaseNumbers[sample.Version]),
 			sample.AppliedUpdateCount, sample.Support, formatEstimate(sample.ServedLoss), formatEstimate(sample.LocalLoss),
 			formatEstimate(sample.WorseThanLocalShare), formatFailures(sample.FailureShares), formatMetricCells(names, sample.Metrics))
 	}

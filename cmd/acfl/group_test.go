@@ -79,7 +79,8 @@ func TestEventsAreFilteredAndLimited(t *testing.T) {
 	expectPage := func(query string, hasMore bool, expected ...uint64) {
 		var list api.EventList
 		require.NoError(t, json.Unmarshal(c.sendRequest(0, c.Credentials.AdminToken, "GET /v1/events?"+query, nil).body, &list))
-		if list.HasMore != hasMore || !slices.EqualFunc(list.Events, expected, func(event api.Event, sequence uint64) bool { return event.Sequence == sequence }) {
+		if list.HasMore != hasMore ||
+			!slices.EqualFunc(list.Events, expected, func(event api.Event, sequence uint64) bool { return event.Sequence == sequence }) {
 			t.Errorf("%s returned %+v, expected the events %v and has_more = %t", query, list, expected, hasMore)
 		}
 	}

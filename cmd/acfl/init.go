@@ -41,7 +41,8 @@ func defineInitCommand(command *cobra.Command, nextStep string,
 		result := initResult{ClusterID: inventory.ClusterID, OperatorDirectory: filepath.Join(*directory, provision.OperatorDirectory)}
 		for _, node := range nodes {
 			result.Nodes = append(result.Nodes, initNode{
-				ID: node.ID, URL: inventory.GetURL(node), PeerAddress: node.GetPeerAddress(), Directory: provision.GetNodeDirectory(*directory, node.ID),
+				ID: node.ID, URL: inventory.GetURL(node), PeerAddress: node.GetPeerAddress(),
+				Directory: provision.GetNodeDirectory(*directory, node.ID),
 			})
 		}
 		return result, nil
@@ -65,11 +66,14 @@ Use an even number of nodes, at least 4: only then can every majority restart wi
 	}
 	hosts := command.Flags().StringSlice("hosts", nil,
 		fmt.Sprintf("the nodes, as `HOST[:PORT]`,...; clients use PORT (default %d) and peers the next port", provision.DefaultHTTPPort))
-	publicNames := command.Flags().StringSlice("public-names", nil, "further DNS `names` or addresses for every certificate, such as a load balancer's")
-	zones := command.Flags().StringSlice("zones", nil, "zone `names`, assigned to the hosts in turn; each zone must hold under half of the nodes")
+	publicNames := command.Flags().StringSlice("public-names", nil,
+		"further DNS `names` or addresses for every certificate, such as a load balancer's")
+	zones := command.Flags().StringSlice("zones", nil,
+		"zone `names`, assigned to the hosts in turn; each zone must hold under half of the nodes")
 	markRequired(command, "hosts")
 	command.AddCommand(newInitNodeCommand(), newInitRenewCommand(), newInitAuthorityCommand())
-	return defineInitCommand(command, "Move each node's directory to its machine, and run there: acfl serve --config DIRECTORY/"+provision.ConfigFile,
+	return defineInitCommand(command,
+		"Move each node's directory to its machine, and run there: acfl serve --config DIRECTORY/"+provision.ConfigFile,
 		func(directory string, _ []string) (*provision.Inventory, []provision.Node, error) {
 			inventory := &provision.Inventory{Secure: true, PublicNames: *publicNames}
 			var voters []api.Member
@@ -115,7 +119,9 @@ func newInitNodeCommand() *cobra.Command {
 }
 
 // defineClusterUpdate is defineInitCommand for a change of every node's files.
-func defineClusterUpdate(command *cobra.Command, nextStep string, update func(directory string) (*provision.Inventory, error)) *cobra.Command {
+func defineClusterUpdate(
+	command *cobra.Command, nextStep string, update func(directory string) (*provision.Inventory, error),
+) *cobra.Command {
 	return defineInitCommand(command, nextStep, func(directory string, _ []string) (*provision.Inventory, []provision.Node, error) {
 		inventory, err := update(directory)
 		if err != nil {
@@ -131,6 +137,9 @@ func newInitRenewCommand() *cobra.Command {
 }
 
 func newInitAuthorityCommand() *cobra.Command {
-	return defineClusterUpdate(&cobra.Command{Use: "authority", Short: "Create a new certificate authority, trusted beside the current one"},
-		`Copy shared/ca.pem to every node and client, and restart the nodes one at a time. Then run "acfl init renew".`, provision.RotateAuthority)
+	return defineClusterUpdate(&cobra.Command{
+		Use: "authority", Short: "Create a new certificate authority, trusted beside the current one",
+	},
+		`Copy shared/ca.pem to every node and client, and restart the nodes one at a time. Then run "acfl init renew".`,
+		provision.RotateAuthority)
 }

@@ -20,5 +20,6 @@ func TestInitNodeCopiesTokenClaims(t *testing.T) {
 	executeJSON[initResult](t, "init", "node", 2, "10.0.0.2", "--output-dir", directory)
 	added := require.Value(config.Load(filepath.Join(directory, "node-2", provision.ConfigFile))).Auth
 	require.True(t, added.Audience == "keyboard" && added.Issuer == "backend", "the new node has %+v, expected the claims of node 1", added)
-	require.True(t, filepath.Base(filepath.Dir(filepath.Dir(added.OperatorTokensFile))) == "node-2", "the new node reads %s, expected its own file", added.OperatorTokensFile)
+	require.True(t, filepath.Base(filepath.Dir(filepath.Dir(added.OperatorTokensFile))) == "node-2",
+		"the new node reads %s, expected its own file", added.OperatorTokensFile)
 }

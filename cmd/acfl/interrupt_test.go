@@ -34,7 +34,8 @@ func TestSIGHUPLeavesNoPartialBackup(t *testing.T) {
 	defer node.Close()
 	directory := t.TempDir()
 	// Without env, the command would inherit an ignored SIGHUP from a test that runs under nohup.
-	command := exec.CommandContext(t.Context(), "env", "--default-signal=HUP", require.Value(os.Executable()), "backup", filepath.Join(directory, "backup"), "--endpoints", node.URL)
+	command := exec.CommandContext(t.Context(), "env", "--default-signal=HUP", require.Value(os.Executable()),
+		"backup", filepath.Join(directory, "backup"), "--endpoints", node.URL)
 	require.NoError(t, command.Start())
 	exited := make(chan error, 1)
 	go func() { exited <- command.Wait() }()
@@ -65,7 +66,8 @@ func TestInputIsOpenedAtItsFirstByteAndCanBeInterrupted(t *testing.T) {
 		require.True(t, !time.Now().Before(firstByteTime), "the request would start, and time out, before the first byte")
 		time.AfterFunc(time.Hour, cancel)
 		content, err := io.ReadAll(file)
-		require.True(t, string(content) == "a" && errors.Is(err, context.Canceled), "read %q, %v; expected a and context.Canceled", content, err)
+		require.True(t, string(content) == "a" && errors.Is(err, context.Canceled),
+			"read %q, %v; expected a and context.Canceled", content, err)
 	})
 }
 

@@ -65,7 +65,8 @@ func TestInitWritesPrivateFilesAndOverwritesNothing(t *testing.T) {
 		_, err := executeCommand(t, "init", "--output-dir", directory, "--hosts", hosts)
 		require.ErrorContains(t, err, expected)
 	}
-	result := executeJSON[initResult](t, "init", "--output-dir", directory, "--hosts", "a.invalid,[2001:db8::1]:9000", "--public-names", "*.lb.invalid")
+	result := executeJSON[initResult](t, "init", "--output-dir", directory,
+		"--hosts", "a.invalid,[2001:db8::1]:9000", "--public-names", "*.lb.invalid")
 	settings, err := config.Load(filepath.Join(result.Nodes[1].Directory, provision.ConfigFile))
 	require.NoError(t, err)
 	if result.Nodes[0].URL != "https://a.invalid:8443" || settings.Peer.ListenAddress != ":9001" || !settings.Auth.IsEnabled() {
@@ -206,11 +207,14 @@ func TestCredentialsRotateOnSIGHUP(t *testing.T) {
 	writeTestFile(t, settings.Auth.OperatorTokensFile, []byte(admin.Entry))
 	executeJSON[initResult](t, "init", "renew", "--output-dir", c.Directory)
 	c.reloadNode("credentials reloaded")
-	for token, code := range map[string]api.Code{newToken: "", admin.Token: "", oldToken: api.CodeUnauthenticated, c.Credentials.AdminToken: api.CodeUnauthenticated} {
+	for token, code := range map[string]api.Code{
+		newToken: "", admin.Token: "", oldToken: api.CodeUnauthenticated, c.Credentials.AdminToken: api.CodeUnauthenticated,
+	} {
 		c.requireCode(c.sendRequest(0, token, "GET /v1/task", nil), code)
 	}
 	// A new client has no session to resume, and so sees the current certificate.
-	if second := wrapCluster(t, c.Cluster).sendRequest(0, newToken, "GET /v1/task", nil); second.TLS.PeerCertificates[0].Equal(first.TLS.PeerCertificates[0]) {
+	if second := wrapCluster(t, c.Cluster).sendRequest(0, newToken, "GET /v1/task",
+		nil); second.TLS.PeerCertificates[0].Equal(first.TLS.PeerCertificates[0]) {
 		t.Error("the node still serves its old certificate")
 	}
 }

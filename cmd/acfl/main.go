@@ -56,8 +56,10 @@ Start with "acfl demo", or with "acfl cluster up" for a local cluster of your ow
 	})
 	addCommandGroup(root, "Run a cluster:", newClusterCommand(), newPlanCommand(), newInitCommand(), newServeCommand(), newTokenCommand())
 	addCommandGroup(root, "Operate a cluster:",
-		newTaskCommand(), newStatusCommand(), newGroupsCommand(), newEventsCommand(), newModelCommand(), newGroupCommand(), newReleaseCommand(),
-		newSettingsCommand(), newClientCommand(), newEpochCommand(), newMemberCommand(), newBackupCommand(), newBackupsCommand(), newRestoreCommand(),
+		newTaskCommand(), newStatusCommand(), newGroupsCommand(), newEventsCommand(),
+		newModelCommand(), newGroupCommand(), newReleaseCommand(),
+		newSettingsCommand(), newClientCommand(), newEpochCommand(), newMemberCommand(),
+		newBackupCommand(), newBackupsCommand(), newRestoreCommand(),
 	)
 
 	addCommandGroup(root, "Evaluate:", newDemoCommand(), newSimulateCommand(), newBenchCommand(), newVerifyCommand())

@@ -79,7 +79,8 @@ func removeMember(call operatorCall, nodeID uint64, isLost bool) error {
 }
 
 func isNonMemberError(err error, nodeID uint64) bool {
-	return client.HasCode(err, api.CodeOperationRejected) && strings.Contains(err.Error(), fmt.Sprintf("node %d is not a member of the cluster", nodeID))
+	return client.HasCode(err, api.CodeOperationRejected) &&
+		strings.Contains(err.Error(), fmt.Sprintf("node %d is not a member of the cluster", nodeID))
 }
 
 func isInInventory(operatorDirectory, clusterID string, nodeID uint64) bool {

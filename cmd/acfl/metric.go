@@ -88,7 +88,9 @@ A difference of under two standard errors can be chance.`,
 		var comparison taskComparison
 		for _, name := range slices.Sorted(maps.Keys(summaries[0])) {
 			if a, b := summaries[0][name], summaries[1][name]; b.ClientCount > 0 {
-				comparison.Metrics = append(comparison.Metrics, metricComparison{name, a, b, b.Mean - a.Mean, math.Hypot(a.StandardError, b.StandardError)})
+				comparison.Metrics = append(comparison.Metrics, metricComparison{
+					name, a, b, b.Mean - a.Mean, math.Hypot(a.StandardError, b.StandardError),
+				})
 			}
 		}
 		if len(comparison.Metrics) == 0 {

@@ -46,7 +46,8 @@ func TestTaskAndSettingsCommands(t *testing.T) {
 	if queryCluster[api.Settings](c, "settings", "get").ReviewerPaused {
 		t.Error("the reviewer is still paused")
 	}
-	if after := queryCluster[api.Task](c, "task", "show"); after.SettingsVersion <= before.SettingsVersion || after.TaskID != before.TaskID {
+	if after := queryCluster[api.Task](c, "task", "show"); after.SettingsVersion <= before.SettingsVersion ||
+		after.TaskID != before.TaskID {
 		t.Errorf("the task changed from %+v to %+v", before, after)
 	}
 }
@@ -61,7 +62,9 @@ func checkExportedOptions(t *testing.T, extraArguments ...any) {
 	t.Parallel()
 	source, target := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil)
 	model := writeTestFile(t, filepath.Join(t.TempDir(), "model"), encodeTensors(newWeight(1), newBias(2)))
-	arguments := []any{"task", "create", model, "--frozen", "bias", "--alias", "output=weight", "--signature-size", 32, "--client-config", `{"steps":3}`}
+	arguments := []any{
+		"task", "create", model, "--frozen", "bias", "--alias", "output=weight", "--signature-size", 32, "--client-config", `{"steps":3}`,
+	}
 	expected := queryCluster[api.Task](source, append(arguments, extraArguments...)...)
 	exported, _ := source.exportModel(queryCluster[api.GroupList](source, "groups").Groups[0].ID)
 	expected.Format = "pt"
@@ -113,13 +116,16 @@ func TestGroupOperationsAreOrderedEvents(t *testing.T) {
 	c.requireAppliedCount(2 * testMinClientCount)
 	changed, changedModel := c.exportModel(trained)
 	c.requireOutput("operator rollback", "group", "rollback", trained, "--to-version", findMergeCheckpoint(c, first))
-	if exported, model := c.exportModel(trained); !slices.Equal(model, trainedModel) || slices.Equal(model, changedModel) || exported.Version <= changed.Version {
-		t.Errorf("the rollback gave %v at version %d; it was %v at version %d, expected %v", model, exported.Version, changedModel, changed.Version, trainedModel)
+	if exported, model := c.exportModel(trained); !slices.Equal(model, trainedModel) ||
+		slices.Equal(model, changedModel) || exported.Version <= changed.Version {
+		t.Errorf("the rollback gave %v at version %d; it was %v at version %d, expected %v",
+			model, exported.Version, changedModel, changed.Version, trainedModel)
 	}
 
 	events := queryCluster[api.EventList](c, "events")
 	for _, endpoint := range c.GetEndpoints() {
-		if local := queryCluster[api.EventList](c, "events", "--after", 2, "--endpoints", endpoint); len(local.Events) < 4 || !reflect.DeepEqual(local.Events, events.Events[2:]) {
+		if local := queryCluster[api.EventList](c, "events", "--after", 2,
+			"--endpoints", endpoint); len(local.Events) < 4 || !reflect.DeepEqual(local.Events, events.Events[2:]) {
 			t.Errorf("%s lists %+v, expected the end of %+v", endpoint, local, events)
 		}
 	}
@@ -158,7 +164,9 @@ func TestSplitSeparatesTwoCommunities(t *testing.T) {
 	c.requireAppliedCount(clientCount)
 	event := queryCluster[api.Event](c, "group", "split", group)
 	probe := c.newClient("probe")
-	assigned := []string{probe.checkIn(newSignature(0)).Header.Get(api.HeaderGroup), probe.checkIn(newSignature(1)).Header.Get(api.HeaderGroup)}
+	assigned := []string{
+		probe.checkIn(newSignature(0)).Header.Get(api.HeaderGroup), probe.checkIn(newSignature(1)).Header.Get(api.HeaderGroup),
+	}
 	if !slices.Contains(assigned, fmt.Sprint(group)) || !slices.Contains(assigned, fmt.Sprint(event.Child)) {
 		t.Errorf("the communities are in the groups %v after %+v", assigned, event)
 	}
@@ -207,7 +215,8 @@ func TestBackupAndRestore(t *testing.T) {
 	}
 	target.requireOutput("operator restore", "restore", path)
 	target.taskID = source.taskID
-	if restored, restoredModel := target.exportModel(receipt.Group, "--working"); !slices.Equal(restoredModel, model) || model[0] == 0 || restored.Version <= exported.Version {
+	if restored, restoredModel := target.exportModel(receipt.Group, "--working"); !slices.Equal(restoredModel, model) ||
+		model[0] == 0 || restored.Version <= exported.Version {
 		t.Errorf("restored %v at version %d from %v at version %d", restoredModel, restored.Version, model, exported.Version)
 	}
 	if _, again := target.contributeUpdate(1, "alice"); !again.Duplicate {
@@ -226,7 +235,8 @@ func TestMembershipChanges(t *testing.T) {
 	c.contributeUpdate(0, "before")
 	waitForVoter := func(nodeID uint64, address string) {
 		require.WaitUntil(t, testTimeout, fmt.Sprintf("node %d votes", nodeID), func() bool {
-			return slices.Contains(queryCluster[memberList](c, "member", "list").Members, api.Member{NodeID: nodeID, PeerAddress: address, Voter: true, Reachable: true})
+			return slices.Contains(queryCluster[memberList](c, "member", "list").Members,
+				api.Member{NodeID: nodeID, PeerAddress: address, Voter: true, Reachable: true})
 		})
 	}
 	added, err := c.AddNode(4)
@@ -255,7 +265,8 @@ func TestMembershipChanges(t *testing.T) {
 	c.contributeUpdate(1, "after")
 	c.requireAppliedCount(3)
 	require.WaitUntil(t, testTimeout, "node 3 is listed as unreachable", func() bool {
-		return slices.Contains(queryCluster[memberList](c, "member", "list").Members, api.Member{NodeID: 3, PeerAddress: c.GetNodes()[2].PeerAddress, Voter: true})
+		return slices.Contains(queryCluster[memberList](c, "member", "list").Members,
+			api.Member{NodeID: 3, PeerAddress: c.GetNodes()[2].PeerAddress, Voter: true})
 	})
 	// Each node detects the failure by itself, and any of them may answer.
 	require.WaitUntil(t, testTimeout, "the table shows node 3 as unreachable", func() bool {

@@ -24,8 +24,10 @@ func (c *testClient) sendAsk(header ...string) httpReply {
 func (c *testCluster) requireDeferral(reply httpReply, expected api.DeferralReason) (seconds int) {
 	c.t.Helper()
 	seconds, _ = strconv.Atoi(reply.Header.Get(api.HeaderNextUpload))
-	if reply.StatusCode != http.StatusNoContent || reply.Header.Get(api.HeaderDeferral) != string(expected) || (seconds > 0) != (expected != "") ||
-		(reply.Header.Get(api.HeaderInvitation) == "") != (expected != "") || (reply.Header.Get("Retry-After") != "") != expected.LimitsRequests() {
+	if reply.StatusCode != http.StatusNoContent ||
+		reply.Header.Get(api.HeaderDeferral) != string(expected) || (seconds > 0) != (expected != "") ||
+		(reply.Header.Get(api.HeaderInvitation) == "") != (expected != "") ||
+		(reply.Header.Get("Retry-After") != "") != expected.LimitsRequests() {
 		c.t.Fatalf("got status %d with %v, expected the deferral %q", reply.StatusCode, reply.Header, expected)
 	}
 	return seconds
@@ -42,12 +44,14 @@ func TestClusterInvitesOrDefersEachClient(t *testing.T) {
 	c.requireOutput("set pacing.min_upload_interval_s to 3600", "settings", "set", "pacing.min_upload_interval_s=3600")
 	c.requireOutput("pacing.min_upload_interval_s 3600", "settings", "get")
 	reply := alice.sendAsk()
-	if seconds := c.requireDeferral(reply, api.DeferralInterval); seconds < 3000 || reply.Header.Get(api.HeaderGroup) != fmt.Sprint(receipt.Group) {
+	if seconds := c.requireDeferral(reply, api.DeferralInterval); seconds < 3000 ||
+		reply.Header.Get(api.HeaderGroup) != fmt.Sprint(receipt.Group) {
 		t.Errorf("the deferral has %v, expected about an hour and group %d", reply.Header, receipt.Group)
 	}
 	c.requireDeferral(bob.sendAsk(), "")
 	reply = c.sendRequest(0, alice.token, "POST /v1/clients/alice/checkins", nil, api.HeaderTask, c.taskID)
-	if len(reply.body) == 0 || reply.Header.Get(api.HeaderGroup) != fmt.Sprint(receipt.Group) || reply.Header.Get(api.HeaderNextUpload) == "" {
+	if len(reply.body) == 0 || reply.Header.Get(api.HeaderGroup) != fmt.Sprint(receipt.Group) ||
+		reply.Header.Get(api.HeaderNextUpload) == "" {
 		t.Errorf("an empty check-in got %v, expected the model of group %d and a deferral", reply.Header, receipt.Group)
 	}
 	// A library of 0.3 sends its signature at once, and then skips its upload.
@@ -60,13 +64,15 @@ func TestClusterInvitesOrDefersEachClient(t *testing.T) {
 	c.requireDeferral(alice.sendAsk(), api.DeferralGroup)
 
 	c.requireOutput("operator", "settings", "set", "pacing.max_group_updates_per_hour=0", "quota.max_updates_per_second=0.001")
-	require.WaitUntil(t, testTimeout, "the quota defers a client", func() bool { return bob.sendAsk().Header.Get(api.HeaderNextUpload) != "" })
+	require.WaitUntil(t, testTimeout, "the quota defers a client",
+		func() bool { return bob.sendAsk().Header.Get(api.HeaderNextUpload) != "" })
 	c.requireDeferral(bob.sendAsk(), api.DeferralQuota)
 
 	c.requireOutput("operator", "settings", "set", "quota.max_updates_per_second=0", "quota.max_check_ins_per_second=0.001")
 	invitation := bob.sendAsk().Header.Get(api.HeaderInvitation)
 	var problem api.Problem
-	if require.NoError(t, json.Unmarshal(bob.sendAsk().body, &problem)); problem.Code != api.CodeRateLimited || problem.NextUploadSeconds < 60 {
+	if require.NoError(t, json.Unmarshal(bob.sendAsk().body, &problem)); problem.Code != api.CodeRateLimited ||
+		problem.NextUploadSeconds < 60 {
 		t.Errorf("a check-in beyond the quota got %+v, expected a delay of minutes", problem)
 	}
 	for participant, expected := range map[testClient]api.Code{bob: "", alice: api.CodeRateLimited} {
@@ -104,8 +110,11 @@ func TestTasksSelectTheirClientsAndCompareTheirMetrics(t *testing.T) {
 		}
 		task := list.Tasks[0]
 		target := "POST " + api.FormatTaskURL("", task.Name) + "/v1/clients/" + participant.id
-		reply = c.sendRequest(0, participant.token, target+"/checkins", encodeTensors(newSignature(0)), api.HeaderTask, task.TaskID, api.HeaderAttributes, attributes)
-		report := api.MetricsReport{Ticket: reply.Header.Get(api.HeaderMetricsTicket), Metrics: map[string]api.MetricValue{"top_3": {Sum: 1, Count: 1}}}
+		reply = c.sendRequest(0, participant.token, target+"/checkins",
+			encodeTensors(newSignature(0)), api.HeaderTask, task.TaskID, api.HeaderAttributes, attributes)
+		report := api.MetricsReport{
+			Ticket: reply.Header.Get(api.HeaderMetricsTicket), Metrics: map[string]api.MetricValue{"top_3": {Sum: 1, Count: 1}},
+		}
 		sendReport := func() httpReply {
 			return c.sendRequest(0, participant.token, target+"/metrics", require.Value(json.Marshal(report)))
 		}
@@ -120,7 +129,8 @@ func TestTasksSelectTheirClientsAndCompareTheirMetrics(t *testing.T) {
 	}
 	c.requireOutput("1 (100.0%) 0s upload:100.0% 0.300", "groups", "--task", "trial")
 	compared := queryCluster[taskComparison](c, "task", "compare", "default", "trial").Metrics[0]
-	if reportCount := compared.A.ClientCount + compared.B.ClientCount; math.Abs(compared.Difference-0.1) > 1e-9 || reportCount < 30 || reportCount > clientCount {
+	if reportCount := compared.A.ClientCount + compared.B.ClientCount; math.Abs(compared.Difference-0.1) > 1e-9 ||
+		reportCount < 30 || reportCount > clientCount {
 		t.Errorf("the comparison is %+v, expected a difference of 0.1 among about %d clients", compared, clientCount)
 	}
 	require.Value(c.tryCommand("epoch", "flush"))

@@ -25,8 +25,10 @@ It selects the smallest even number of nodes that use at most 80% of their cores
 	flags.IntVar(&load.GroupCount, "groups", 0, "group `count`")
 	flags.Float64Var(&load.UploadsPerSecond, "rate", 0, "peak `uploads` a second")
 	flags.IntVar(&load.ClientCount, "clients", 2_000_000, "`count` of the clients that ever upload")
-	flags.Float64Var(&load.UploadBytes, "upload-bytes", 0, "`size` of an update (default: 1 bit a parameter, or 8 below 500,000 parameters)")
-	flags.Float64Var(&load.DownloadBytes, "download-bytes", 0, "`size` of the downloads for each update (default: 2 bits a parameter, or 8)")
+	flags.Float64Var(&load.UploadBytes, "upload-bytes", 0,
+		"`size` of an update (default: 1 bit a parameter, or 8 below 500,000 parameters)")
+	flags.Float64Var(&load.DownloadBytes, "download-bytes", 0,
+		"`size` of the downloads for each update (default: 2 bits a parameter, or 8)")
 	coreCount := flags.Uint("cores", 8, "core `count` of a node")
 	linkRate := flags.Uint("link-mb-s", 400, "`MB/s` that a node can send")
 	nodeCount := flags.Int("nodes", 0, "node `count`, instead of the selected one")

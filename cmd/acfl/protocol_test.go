@@ -27,7 +27,8 @@ func encodeInOrder(tensors ...testTensor) []byte {
 	for _, t := range tensors {
 		start := len(data)
 		data = append(data, tensor.EncodeFloats(t.values)...)
-		entries = append(entries, fmt.Sprintf(`%q:{"dtype":"F32","shape":[%d],"data_offsets":[%d,%d]}`, t.name, len(t.values), start, len(data)))
+		entries = append(entries,
+			fmt.Sprintf(`%q:{"dtype":"F32","shape":[%d],"data_offsets":[%d,%d]}`, t.name, len(t.values), start, len(data)))
 	}
 	header := "{" + strings.Join(entries, ",") + "}"
 	return slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), []byte(header), data)
@@ -146,7 +147,9 @@ func TestClientsAreIsolatedAndSecretsAreNotLogged(t *testing.T) {
 		c.requireCode(other.checkIn(newSignature(0)), code)
 		c.requireCode(c.sendRequest(0, token, "GET /v1/clients/alice/updates/latest", nil), code)
 	}
-	for _, target := range []string{"GET /v1/backup", "GET /v1/status", "GET /metrics", "PUT /v1/clients/alice/block", "DELETE /v1/members/1"} {
+	for _, target := range []string{
+		"GET /v1/backup", "GET /v1/status", "GET /metrics", "PUT /v1/clients/alice/block", "DELETE /v1/members/1",
+	} {
 		c.requireCode(c.sendRequest(0, alice.token, target, nil), api.CodeForbidden)
 	}
 	latest := c.sendRequest(1, alice.token, "GET /v1/clients/alice/updates/latest", nil)

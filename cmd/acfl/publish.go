@@ -38,7 +38,9 @@ The manifest records what was published: keep one directory for each task, and c
 			return publish.Result{}, fmt.Errorf("DIRECTORY is %q, expected a local path; publish there and copy the files, the manifest last",
 				call.arguments[0])
 		}
-		publisher, err := publish.Open(call.admin, publish.Options{Directory: call.arguments[0], Encoding: api.Encoding(*encoding), Retention: *retention})
+		publisher, err := publish.Open(call.admin, publish.Options{
+			Directory: call.arguments[0], Encoding: api.Encoding(*encoding), Retention: *retention,
+		})
 		if err != nil {
 			return publish.Result{}, err
 		}
@@ -79,7 +81,8 @@ func (call operatorCall) watchModels(publisher *publish.Publisher, interval time
 }
 
 func printPublication(output io.Writer, result publish.Result) {
-	fmt.Fprintf(output, "Manifest %d has the models of %d groups, of which %d are new", result.Sequence, result.GroupCount, len(result.UpdatedGroups))
+	fmt.Fprintf(output, "Manifest %d has the models of %d groups, of which %d are new",
+		result.Sequence, result.GroupCount, len(result.UpdatedGroups))
 	if count := len(result.WithheldGroups); count > 0 {
 		fmt.Fprintf(output, "; %d groups await grouping.min_publication_clients further clients", count)
 	}

@@ -104,7 +104,8 @@ func TestPrivateTaskIsPublishedWithoutFurtherClients(t *testing.T) {
 	t.Parallel()
 	c, directory := startTestCluster(t, 1, nil), t.TempDir()
 	modelFile := writeTestFile(t, filepath.Join(t.TempDir(), "model"), encodeTensors(newWeight(0), newBias(0)))
-	c.taskID = queryCluster[api.Task](c, "task", "create", modelFile, "--signature-size", testSignatureSize, "--privacy-clip-norm", 1, "--privacy-epsilon", 1000).TaskID
+	c.taskID = queryCluster[api.Task](c, "task", "create", modelFile,
+		"--signature-size", testSignatureSize, "--privacy-clip-norm", 1, "--privacy-epsilon", 1000).TaskID
 	for index := range 20 {
 		c.contributeUpdate(0, fmt.Sprint("device-", index))
 	}
@@ -139,7 +140,8 @@ func TestMergedGroupStaysPublishedUntilItsSuccessorIs(t *testing.T) {
 	}
 	c.requireOutput("Manifest", "model", "publish", directory)
 	manifest := readManifest(t, directory)
-	require.True(t, manifest.FindGroup(merged) != nil && manifest.Successors[merged] == successor, "after the merge the manifest is %+v", manifest)
+	require.True(t, manifest.FindGroup(merged) != nil && manifest.Successors[merged] == successor,
+		"after the merge the manifest is %+v", manifest)
 	manifest, _ = publishUpdates("second-")
 	require.True(t, manifest.FindGroup(merged) == nil && manifest.FindGroup(successor) != nil, "the last manifest is %+v", manifest)
 }
@@ -177,7 +179,8 @@ func TestRestoreOverLiveTaskWithdrawsPublishedModels(t *testing.T) {
 	actual := publishAndSelectWeight()
 	require.True(t, actual == expected, "the weight is %v after the restore, expected the backup's %v", actual, expected)
 	sequence := readManifest(t, directory).Sequence
-	require.True(t, publishAndSelectWeight() == expected && readManifest(t, directory).Sequence == sequence, "the next pass changed the manifest")
+	require.True(t, publishAndSelectWeight() == expected && readManifest(t, directory).Sequence == sequence,
+		"the next pass changed the manifest")
 }
 
 func TestBufferedUpdateDoesNotCountTowardPublication(t *testing.T) {

@@ -16,7 +16,8 @@ func newReleaseCommand() *cobra.Command {
 	pause, _ := newReleaseControlCommand(api.EventPause, "Release only what an operator approves; training and trials continue")
 	resume, _ := newReleaseControlCommand(api.EventResume, "Reverse a pause")
 	approve, operation := newReleaseControlCommand(api.EventApprove, "Serve the last model that passed its trial during a pause")
-	approve.Flags().BoolVar(&operation.IsForced, "force", false, "serve the latest candidate instead, even if it is held or has had no trial")
+	approve.Flags().BoolVar(&operation.IsForced, "force", false,
+		"serve the latest candidate instead, even if it is held or has had no trial")
 	return newParentCommand("release", "Inspect, pause, resume or approve releases", status, pause, resume, approve)
 }
 
@@ -39,6 +40,7 @@ func printReleases(output io.Writer, list api.GroupList) {
 		if trial := group.Release.LastTrial; trial != nil {
 			lastTrial = fmt.Sprintf("%s\t%d\t%+.3g", trial.Verdict, trial.ClientCount, trial.LossChange)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\n", group.GetLabel().FormatID(), cmp.Or(group.Name, "-"), group.Release.State, group.ReleasedVersion, lastTrial, group.Release.Reason)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\n", group.GetLabel().FormatID(), cmp.Or(group.Name, "-"),
+			group.Release.State, group.ReleasedVersion, lastTrial, group.Release.Reason)
 	}
 }

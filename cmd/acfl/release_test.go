@@ -29,13 +29,20 @@ type checkedFleet struct {
 
 func startCheckedFleet(t *testing.T, encoding api.Encoding) *checkedFleet {
 	const rowCount, rowLength = 128, 64
-	f := &checkedFleet{testCluster: startTestCluster(t, 1, func(c *config.Config) { c.Grouping.InitialSeeds, c.EpochInterval.Duration = 1, time.Hour }), random: rand.New(rand.NewPCG(1, 2))}
+	f := &checkedFleet{
+		testCluster: startTestCluster(t, 1, func(c *config.Config) {
+			c.Grouping.InitialSeeds, c.EpochInterval.Duration = 1, time.Hour
+		}), random: rand.New(rand.NewPCG(1, 2)),
+	}
 	f.optimum = tensor.DrawNormal(f.random, rowCount*rowLength, 1)
 	definition := require.Value(client.EncodeTask(client.TaskSpec{
-		Parameters: client.Parameters{"weight": tensor.DrawNormal(f.random, len(f.optimum), 1)}, Shapes: map[string][]int{"weight": {rowCount, rowLength}},
-		Options: api.TaskOptions{SignatureSize: testSignatureSize, ClientConfig: json.RawMessage(`{"learning_rate":0.3}`)},
+		Parameters: client.Parameters{"weight": tensor.DrawNormal(f.random, len(f.optimum), 1)},
+		Shapes:     map[string][]int{"weight": {rowCount, rowLength}},
+		Options:    api.TaskOptions{SignatureSize: testSignatureSize, ClientConfig: json.RawMessage(`{"learning_rate":0.3}`)},
 	}))
-	options := client.Options{Endpoints: f.GetEndpoints(), Encoding: encoding, RootCAs: f.Credentials.RootCAs, Token: f.newTokenFunc("reader")}
+	options := client.Options{
+		Endpoints: f.GetEndpoints(), Encoding: encoding, RootCAs: f.Credentials.RootCAs, Token: f.newTokenFunc("reader"),
+	}
 	admin := require.Value(client.NewAdmin(options, f.Credentials.AdminToken))
 	defer admin.Close()
 	require.Value(admin.CreateTask(t.Context(), definition))
@@ -85,7 +92,9 @@ func (f *checkedFleet) trainClient(index int) (served []float32, upload func()) 
 	}
 	tensor.Axpy(1, tensor.DrawNormal(f.random, len(trained), 0.1), trained)
 	return served, func() {
-		require.Value(device.Upload(f.t.Context(), assignment, client.Update{Trained: client.Parameters{"weight": trained}, Signature: signature, ExampleCount: 1}))
+		require.Value(device.Upload(f.t.Context(), assignment, client.Update{
+			Trained: client.Parameters{"weight": trained}, Signature: signature, ExampleCount: 1,
+		}))
 	}
 }
 
@@ -99,7 +108,8 @@ func TestExcessiveLearningRateIsHeld(t *testing.T) {
 			t.Errorf("%s: the served loss went from 2 to %v, and then to %v", encoding, learnedLoss, heldLoss)
 		}
 		f.requireOutput("held", "release", "status")
-		if metrics := string(f.sendRequest(0, f.Credentials.AdminToken, "GET /metrics", nil).body); !strings.Contains(metrics, `acfl_group_release_state{group="1",state="held"} 1`) {
+		if metrics := string(f.sendRequest(0, f.Credentials.AdminToken, "GET /metrics",
+			nil).body); !strings.Contains(metrics, `acfl_group_release_state{group="1",state="held"} 1`) {
 			t.Errorf("%s: the metrics do not show a held release", encoding)
 		}
 		if release := queryCluster[api.GroupList](f.testCluster, "release", "status").Groups[0].Release; release.ResetCount < 2 {
@@ -138,7 +148,9 @@ func TestOperatorPausesAndApprovesReleases(t *testing.T) {
 	f.requireOutput("An operator approved the waiting release of group 1.", "release", "approve", "--group", 1)
 	approvedLoss := f.computeLoss(f.runEpochs(1))
 	f.requireOutput("An operator resumed the releases of group 1.", "release", "resume", "--group", 1)
-	if resumedLoss := f.computeLoss(f.runEpochs(4)); pausedLoss != initialLoss || approvedLoss >= pausedLoss || resumedLoss >= approvedLoss {
-		t.Errorf("the losses are %v at first, %v in the pause, %v after the approval and %v after the resumption", initialLoss, pausedLoss, approvedLoss, resumedLoss)
+	if resumedLoss := f.computeLoss(f.runEpochs(4)); pausedLoss != initialLoss ||
+		approvedLoss >= pausedLoss || resumedLoss >= approvedLoss {
+		t.Errorf("the losses are %v at first, %v in the pause, %v after the approval and %v after the resumption",
+			initialLoss, pausedLoss, approvedLoss, resumedLoss)
 	}
 }

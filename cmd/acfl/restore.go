@@ -51,7 +51,8 @@ func newRestoreCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.sourceTask, "from-task", "", "`name` of the task whose backup is read (default: that of --task)")
 	command.Flags().StringVar(&flags.backupID, "backup", "", "`ID` from \"acfl backups\" (default: the latest)")
 	command.Flags().BoolVar(&flags.hasAllTasks, "all-tasks", false, "restore the latest backup of every task in DESTINATION")
-	command.Flags().BoolVar(&flags.replaces, "replace", false, "give a live task the backup's groups, models and settings, and remove its later updates")
+	command.Flags().BoolVar(&flags.replaces, "replace", false,
+		"give a live task the backup's groups, models and settings, and remove its later updates")
 	command.Flags().BoolVar(&flags.isConfirmed, "yes", false, "confirm --replace")
 	for _, name := range []string{"task", "from-task", "backup"} {
 		command.MarkFlagsMutuallyExclusive(name, "all-tasks")
@@ -88,7 +89,8 @@ func (f *restoreFlags) restoreBackups(call operatorCall) (result restoreResult, 
 	index := slices.IndexFunc(repositories, func(backups repository.Repository) bool { return backups.Task == name })
 	if !f.hasAllTasks {
 		if index < 0 {
-			return result, fmt.Errorf("%s holds no backup of task %q; \"acfl backups\" lists the tasks for --from-task", f.destination, name)
+			return result, fmt.Errorf("%s holds no backup of task %q; \"acfl backups\" lists the tasks for --from-task",
+				f.destination, name)
 		}
 		event, err := f.restoreTask(call, call.admin, repositories[index])
 		return restoreResult{Event: &event}, err

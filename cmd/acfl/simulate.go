@@ -87,7 +87,8 @@ unless --workload or --images names one. docs/simulation.md defines the files an
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&reportFile, "report", "", "`file` for the JSON report")
-	flags.StringVar(&centralFile, "central", "", "JSON `file` with each community's loss under centralized training; adds the gaps to the report")
+	flags.StringVar(&centralFile, "central", "",
+		"JSON `file` with each community's loss under centralized training; adds the gaps to the report")
 	flags.Uint64Var(&s.seed, "seed", 1, "random seed of the initial model and of a generated workload")
 	flags.BoolVar(&s.hasBaselines, "baselines", false, "also run local training, one global model and the oracle")
 	flags.BoolVar(&s.hasComparison, "compare", false, "also run the baselines, FedAdam, FedBuff, IFCA, RPCL and AFCL's cooperative rule")
@@ -126,8 +127,11 @@ func (s *simulation) validateFlags(groupingSettings []string) error {
 }
 
 // runSimulation calls present while the cluster is still running.
-func (s *simulation) runSimulation(ctx context.Context, w *workload.Workload, log io.Writer, present func(*simulate.Report) error) (err error) {
-	fmt.Fprintf(log, "Workload %s: %d clients, %d check-ins, %d parameters.\n", w.Name, len(w.Clients), len(w.Trace), len(w.InitialParameters))
+func (s *simulation) runSimulation(
+	ctx context.Context, w *workload.Workload, log io.Writer, present func(*simulate.Report) error,
+) (err error) {
+	fmt.Fprintf(log, "Workload %s: %d clients, %d check-ins, %d parameters.\n",
+		w.Name, len(w.Clients), len(w.Trace), len(w.InitialParameters))
 	population, err := simulate.NewPopulation(ctx, w)
 	if err != nil {
 		return err
@@ -147,7 +151,8 @@ func (s *simulation) runSimulation(ctx context.Context, w *workload.Workload, lo
 			return openErr
 		}
 		defer func() { err = errors.Join(err, target.Close()) }()
-		fmt.Fprintf(log, "Cluster of %d nodes. Dashboard: %s%s\n", len(target.Endpoints), strings.TrimSuffix(target.Endpoints[0], "/"), dashboard.Path)
+		fmt.Fprintf(log, "Cluster of %d nodes. Dashboard: %s%s\n",
+			len(target.Endpoints), strings.TrimSuffix(target.Endpoints[0], "/"), dashboard.Path)
 		cluster, connectErr := simulate.ConnectCluster(ctx, w, simulate.ClusterOptions{
 			Endpoints: target.Endpoints, Credentials: target.Credentials, Encoding: api.Encoding(s.encoding), RetryLog: log,
 		})

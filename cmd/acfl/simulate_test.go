@@ -49,7 +49,8 @@ func TestSimulateOnOwnClusterAgreesWithInProcessRun(t *testing.T) {
 
 func TestSimulateReportsGapsToCentralLosses(t *testing.T) {
 	centralFile := filepath.Join(t.TempDir(), "central.json")
-	require.NoError(t, os.WriteFile(centralFile, []byte(`{"community-00": {"central_loss": 2}, "community-01": {"central_loss": 0}}`), 0o600))
+	require.NoError(t, os.WriteFile(centralFile,
+		[]byte(`{"community-00": {"central_loss": 2}, "community-01": {"central_loss": 0}}`), 0o600))
 	report, output := runSmallSimulation(t, "--in-process", "--night-hours", 3, "--central", centralFile)
 	if report.WorstGap != report.Communities[1].Loss || !strings.Contains(output, "Gap to centralized training") {
 		t.Errorf("the worst gap is %g, expected the loss of community-01:\n%s", report.WorstGap, output)
@@ -65,7 +66,8 @@ func TestWrongMergesRaiseNoDeployedLoss(t *testing.T) {
 		}
 	}
 	if mergeCount != 1 || report.WorstRise > 0.1 || report.WorstExcess > 0.05 {
-		t.Errorf("expected 1 merge by the operator, a rise of at most 0.1 and an excess of at most 0.05, got %d merges:\n%s", mergeCount, output)
+		t.Errorf("expected 1 merge by the operator, a rise of at most 0.1 and an excess of at most 0.05, got %d merges:\n%s",
+			mergeCount, output)
 	}
 }
 
@@ -97,7 +99,8 @@ func TestSimulatedFleetIsPacedUnlessTurnedOff(t *testing.T) {
 	for _, backend := range [][]any{{"--in-process"}, {"--nodes", 1}} {
 		paced, output := runSmallSimulation(t, append(flags, backend...)...)
 		if unpaced.DeferredCount > 0 || paced.AppliedCount > unpaced.AppliedCount*9/10 || paced.MeanLoss > unpaced.MeanLoss+0.02 {
-			t.Errorf("expected at most 90%% of %d updates, and a loss near %.3f, with %v:\n%s", unpaced.AppliedCount, unpaced.MeanLoss, backend, output)
+			t.Errorf("expected at most 90%% of %d updates, and a loss near %.3f, with %v:\n%s",
+				unpaced.AppliedCount, unpaced.MeanLoss, backend, output)
 		}
 	}
 }

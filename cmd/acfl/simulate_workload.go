@@ -18,7 +18,8 @@ type workloadFlags struct {
 func (f *workloadFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.textDirectory, "workload", "", "`directory` of a recorded workload")
-	flags.StringVar(&f.imageDirectory, "images", "", "`directory` with Fashion-MNIST's IDX files, for a task of four rotations; takes the trace flags")
+	flags.StringVar(&f.imageDirectory, "images", "",
+		"`directory` with Fashion-MNIST's IDX files, for a task of four rotations; takes the trace flags")
 	command.MarkFlagsMutuallyExclusive("workload", "images")
 	f.mixture = workload.DefaultMixture()
 	addFlags := func(set *pflag.FlagSet, conflicts ...string) {
@@ -35,14 +36,17 @@ func (f *workloadFlags) registerFlags(command *cobra.Command) {
 
 func newMixtureFlags(m *workload.Mixture) *pflag.FlagSet {
 	flags := &pflag.FlagSet{}
-	flags.IntVar(&m.CommunityCount, "communities", m.CommunityCount, "hidden communities, dialects included; the defaults of the other counts follow it")
+	flags.IntVar(&m.CommunityCount, "communities", m.CommunityCount,
+		"hidden communities, dialects included; the defaults of the other counts follow it")
 	flags.IntVar(&m.DialectCount, "dialects", m.DialectCount, "small communities that are close to a large one")
 	flags.IntVar(&m.ClientCount, "clients", m.ClientCount, "client count")
 	flags.IntVar(&m.MinCommunitySize, "min-community-size", m.MinCommunitySize, "clients in a dialect; the other communities are larger")
 	flags.IntVar(&m.VocabularySize, "vocabulary", m.VocabularySize, "distinct tokens, from 16 to 512")
-	flags.Float64Var(&m.CommunityDivergence, "community-divergence", m.CommunityDivergence, "nats a token between a community and the public text")
+	flags.Float64Var(&m.CommunityDivergence, "community-divergence", m.CommunityDivergence,
+		"nats a token between a community and the public text")
 	flags.Float64Var(&m.DialectDivergence, "dialect-divergence", m.DialectDivergence, "nats a token between a dialect and its parent")
-	flags.StringVar((*string)(&m.Shape), "shape", string(m.Shape), fmt.Sprintf("kind of difference between communities: one of %s", workload.Shapes))
+	flags.StringVar((*string)(&m.Shape), "shape", string(m.Shape),
+		fmt.Sprintf("kind of difference between communities: one of %s", workload.Shapes))
 	flags.IntVar(&m.MedianTokenCount, "tokens", m.MedianTokenCount, "median size of a client's training text")
 	flags.Float64Var(&m.TokenCountSpread, "token-spread", m.TokenCountSpread, "standard deviation of the logarithm of that size")
 	flags.Float64Var(&m.QuirkShare, "quirk-share", m.QuirkShare, "share of a client's tokens from its personal vocabulary")
@@ -66,8 +70,10 @@ func newTrafficFlags(t *workload.Traffic) *pflag.FlagSet {
 	flags.Float64Var(&t.DropOutShare, "drop-out-share", t.DropOutShare, "trace: share of check-ins without an upload")
 	flags.IntVar(&t.SlowCommunityCount, "slow-communities", t.SlowCommunityCount, "trace: communities that report rarely and always late")
 	flags.IntVar(&t.LateCommunityCount, "late-communities", t.LateCommunityCount, "trace: communities that start at 40% of the duration")
-	flags.IntVar(&t.SilentCommunityCount, "silent-communities", t.SilentCommunityCount, "trace: communities that pause from 35% to 70% of it")
-	flags.IntVar(&t.DepartingCommunityCount, "departing-communities", t.DepartingCommunityCount, "trace: communities that stop at 25% of it")
+	flags.IntVar(&t.SilentCommunityCount, "silent-communities", t.SilentCommunityCount,
+		"trace: communities that pause from 35% to 70% of it")
+	flags.IntVar(&t.DepartingCommunityCount, "departing-communities", t.DepartingCommunityCount,
+		"trace: communities that stop at 25% of it")
 	return flags
 }
 

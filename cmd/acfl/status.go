@@ -32,20 +32,23 @@ func printStatus(output io.Writer, status api.Status) {
 	fmt.Fprintf(output, "Members\t%d of %d reachable\n", reachableCount, len(status.Members))
 	fmt.Fprintf(output, "Task\t%s\n", cmp.Or(status.TaskID, "-"))
 	fmt.Fprintf(output, "Version\t%d\n", status.Version)
-	fmt.Fprintf(output, "Updates\t%d accepted, %d applied, %d discarded\n", status.AcceptedUpdateCount, status.AppliedUpdateCount, status.DiscardedUpdateCount)
+	fmt.Fprintf(output, "Updates\t%d accepted, %d applied, %d discarded\n",
+		status.AcceptedUpdateCount, status.AppliedUpdateCount, status.DiscardedUpdateCount)
 	fmt.Fprintf(output, "Clients\t%d\nGroups\t%d\nEvents\t%d\n", status.ClientCount, status.GroupCount, status.EventCount)
 	if limit := status.DiskGroupLimit; limit != nil && status.GroupCount >= *limit {
 		fmt.Fprintf(output, "Group limit\tthe disks carry %d groups, so no group is added; add disk space or merge groups\n", *limit)
 	}
 	if status.Predecessor != "" {
-		fmt.Fprintf(output, "Predecessor\t%s; %d of %d groups are in transition\n", status.Predecessor, status.TransitionGroupCount, status.GroupCount)
+		fmt.Fprintf(output, "Predecessor\t%s; %d of %d groups are in transition\n",
+			status.Predecessor, status.TransitionGroupCount, status.GroupCount)
 	}
 	if status.Ended {
 		fmt.Fprintln(output, "Ended\tcheck-ins and new updates are refused")
 	}
 	if privacy := status.Privacy; privacy != nil {
 		fmt.Fprintf(output, "Privacy\t%s\n", describePrivacy(privacy.PrivacyOptions))
-		fmt.Fprintf(output, "Spent\tepsilon %.3g up to window %d, which ends in %s\n", privacy.SpentEpsilon, privacy.Window, time.Duration(privacy.WindowRemainingSeconds)*time.Second)
+		fmt.Fprintf(output, "Spent\tepsilon %.3g up to window %d, which ends in %s\n",
+			privacy.SpentEpsilon, privacy.Window, time.Duration(privacy.WindowRemainingSeconds)*time.Second)
 	} else if status.TaskID != "" {
 		fmt.Fprintln(output, "Privacy\toff")
 	}
@@ -58,7 +61,8 @@ func printStatus(output io.Writer, status api.Status) {
 }
 
 func describePrivacy(options api.PrivacyOptions) string {
-	return fmt.Sprintf("differential, epsilon %g in 30 days at delta %g; window %d s, clip norm %g", options.Epsilon, api.PrivacyDelta, options.WindowSeconds, options.ClipNorm)
+	return fmt.Sprintf("differential, epsilon %g in 30 days at delta %g; window %d s, clip norm %g",
+		options.Epsilon, api.PrivacyDelta, options.WindowSeconds, options.ClipNorm)
 }
 
 // listAlarms returns the node's alarms, after the reason why it refuses clients, if it does.

@@ -48,7 +48,8 @@ type connectionFlags struct {
 
 func (f *connectionFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&f.operatorDirectory, "operator-dir", "", "operator `directory` from init or cluster up; supplies the endpoints and credentials")
+	flags.StringVar(&f.operatorDirectory, "operator-dir", "",
+		"operator `directory` from init or cluster up; supplies the endpoints and credentials")
 	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "comma-separated base `URLs` of a running cluster")
 	flags.Func("task", "`name` of the task (default: the default task)", func(name string) error {
 		f.taskName = name
@@ -87,7 +88,9 @@ func (f *connectionFlags) loadTarget(issuesClientTokens bool) (*clusterTarget, e
 	if err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	return &clusterTarget{Endpoints: f.selectTask(endpoints), ClusterEndpoints: endpoints, Credentials: credentials, OperatorDirectory: f.operatorDirectory}, nil
+	return &clusterTarget{
+		Endpoints: f.selectTask(endpoints), ClusterEndpoints: endpoints, Credentials: credentials, OperatorDirectory: f.operatorDirectory,
+	}, nil
 }
 
 // clusterFlags select the cluster of a load tool: its own by default, or a running one.
@@ -107,7 +110,8 @@ func (f *clusterFlags) registerFlags(command *cobra.Command, defaultNodeCount in
 	flags.StringVar(&f.files.SigningKeyFile, "signing-key-file", "", "PEM `file` with the private key that signs client tokens")
 	flags.IntVar(&f.local.NodeCount, "nodes", defaultNodeCount, "node count of the command's own local cluster")
 	flags.BoolVar(&f.local.Secure, "secure", false, "use TLS and tokens in the command's own cluster")
-	flags.StringVar(&f.local.DataDirectory, "data-dir", "", "`directory` that keeps the files of the command's own cluster (default: a temporary one)")
+	flags.StringVar(&f.local.DataDirectory, "data-dir", "",
+		"`directory` that keeps the files of the command's own cluster (default: a temporary one)")
 	f.flagSet = flags
 	for _, local := range localClusterFlagNames {
 		command.MarkFlagsMutuallyExclusive(local, "endpoints")

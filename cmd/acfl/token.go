@@ -37,12 +37,14 @@ func newClientTokenCommand() *cobra.Command {
 		Long:  "Print a client's JWT. In production your own backend issues these, with the same key.",
 	}
 	flags := command.Flags()
-	operatorDirectory := flags.String("operator-dir", "", "operator `directory` that holds the signing key (default: $"+operatorDirectoryVariable+")")
+	operatorDirectory := flags.String("operator-dir", "",
+		"operator `directory` that holds the signing key (default: $"+operatorDirectoryVariable+")")
 	keyFile := flags.String("signing-key-file", "", "PEM `file` with the private key (PKCS #8: Ed25519, P-256 or RSA)")
 	keyID := flags.String("key-id", "", "the `kid`, which selects the nodes' public key (default: derived from the key)")
 	audience := flags.String("audience", "", "the aud `claim`, if the nodes set auth.audience")
 	issuer := flags.String("issuer", "", "the iss `claim`, if the nodes set auth.issuer")
-	isCohortMember := flags.Bool("cohort", false, "set the claim acfl_grouping, for a client that consents to shape the groups of private tasks")
+	isCohortMember := flags.Bool("cohort", false,
+		"set the claim acfl_grouping, for a client that consents to shape the groups of private tasks")
 	lifetime := flags.Duration("lifetime", 24*time.Hour, "time until the token expires")
 	return defineCommand(command, func(_ context.Context, arguments []string) (result tokenResult, err error) {
 		if *lifetime <= 0 {

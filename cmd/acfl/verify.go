@@ -57,12 +57,16 @@ it injects none, so that faults can come from outside. verify creates its tasks,
 	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "duration of the load")
 	flags.Float64Var(&f.options.Rate, "rate", 100, "check-ins a second, open loop; each is followed by an upload")
 	flags.IntVar(&f.options.ParameterCount, "parameters", 10_000, "parameters of the model; also the limit on marked updates")
-	flags.StringVar((*string)(&f.options.Encoding), "encoding", string(api.EncodingF32), "encoding of signatures, deltas and served models: f32, i8 or packed")
+	flags.StringVar((*string)(&f.options.Encoding), "encoding", string(api.EncodingF32),
+		"encoding of signatures, deltas and served models: f32, i8 or packed")
 	flags.IntVar(&f.options.SignatureSize, "signature-size", task.DefaultSignatureSize, "element count of a signature")
-	flags.DurationVar(&f.options.OperationInterval, "operation-interval", 4*time.Second, "mean time between operator merges and splits; 0 for none")
+	flags.DurationVar(&f.options.OperationInterval, "operation-interval", 4*time.Second,
+		"mean time between operator merges and splits; 0 for none")
 	flags.DurationVar(&f.options.RecoveryTimeout, "recovery-timeout", time.Minute, "time that the cluster has to recover from a fault")
-	flags.Uint64Var(&f.options.PrivacyWindowSeconds, "privacy-window-s", 0, "make the task differentially private, with a window of this many `seconds`")
-	flags.BoolVar(&f.options.OmitsAudit, "no-audit", false, "create the task without working models, as in production, and omit the checks that read them")
+	flags.Uint64Var(&f.options.PrivacyWindowSeconds, "privacy-window-s", 0,
+		"make the task differentially private, with a window of this many `seconds`")
+	flags.BoolVar(&f.options.OmitsAudit, "no-audit", false,
+		"create the task without working models, as in production, and omit the checks that read them")
 	flags.IntVar(&f.options.LostNodeCount, "lost-nodes", 0, "number of endpoints that may still be down at the end")
 	flags.StringSliceVar(&f.faultNames, "faults", listFaultNames(), "fault `names` for the command's own cluster, or "+noFaults)
 	flags.StringVar(&f.reportFile, "report", "", "`file` for the JSON report, which has a series by second")

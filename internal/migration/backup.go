@@ -56,7 +56,9 @@ func (b *Backup) ConvertEntries(entries *ledgerpb.Import) *ledgerpb.Import {
 
 // ConvertState converts the last record in place, once store has every blob of the backup. It writes new blobs to voters, with stamp.
 // It returns the records that remain to be imported.
-func (b *Backup) ConvertState(ctx context.Context, state *ledgerpb.CreateTask, store *catalog.Store, stamp uint64, voters []uint64) (_ *ledgerpb.Import, err error) {
+func (b *Backup) ConvertState(
+	ctx context.Context, state *ledgerpb.CreateTask, store *catalog.Store, stamp uint64, voters []uint64,
+) (_ *ledgerpb.Import, err error) {
 	if b.FormatVersion == ledger.FormatVersion {
 		return &b.deferred, nil
 	}

@@ -8,7 +8,9 @@ import (
 )
 
 // oldBufferParts are the vectors of a buffer, in order of name. Format 4 stored each as a blob.
-var oldBufferParts = []string{oldDeltaSum, "closed_window", "open_window", "parallel", oldSketches, oldSlotSums, oldSquareSums, "statistics_slots"}
+var oldBufferParts = []string{
+	oldDeltaSum, "closed_window", "open_window", "parallel", oldSketches, oldSlotSums, oldSquareSums, "statistics_slots",
+}
 
 const oldSketches = "sketches"
 

@@ -57,15 +57,20 @@ func TestCheckpointKeepsOnlyCentroidOfSeveralClients(t *testing.T) {
 			state.CentroidClient = &format4pb.MainClient{Client: unknownClient, Share: 1}
 		}
 		record := blobs.newGroup(encodeState(newTrainedState(3), 1, 2))
-		merged := &format4pb.Seed{Id: 2, State: format4pb.Encode(state), Centroid: blobs.addVector(testSignatureSize, 7, 8), ServedModel: record.ServedModel}
+		merged := &format4pb.Seed{
+			Id: 2, State: format4pb.Encode(state), Centroid: blobs.addVector(testSignatureSize, 7, 8), ServedModel: record.ServedModel,
+		}
 		record.Checkpoints = []*format4pb.Checkpoint{{Version: 2, ServedModel: record.ServedModel, Merged: merged}}
-		record.Check = format4pb.Encode(&format4pb.CheckState{RetainedModels: []*format4pb.RetainedModel{{Group: 2, SquaredCentroidNorm: 113, Support: 1}}})
+		record.Check = format4pb.Encode(&format4pb.CheckState{
+			RetainedModels: []*format4pb.RetainedModel{{Group: 2, SquaredCentroidNorm: 113, Support: 1}},
+		})
 		setVector(record, "retained_2", blobs.addVector(testParameterCount, 2))
 		setVector(record, "retained_coverage_2", blobs.addVector(2*testSignatureSize, 7, 8, 9))
 		old := newOldTask(record, test.settings)
 		old.hasChangedMinReleaseClients = test.hasChangedSetting
 		converted := blobs.convertTask(t, old)
-		require.True(t, blobs.hasVectorWith(converted, 7, 8) == test.isKept, "%s: expected the merged group's centroid to be kept: %t", test.name, test.isKept)
+		require.True(t, blobs.hasVectorWith(converted, 7, 8) == test.isKept,
+			"%s: expected the merged group's centroid to be kept: %t", test.name, test.isKept)
 		require.True(t, blobs.hasVectorWith(converted, 3, 4), "%s: the group of two clients has lost its centroid", test.name)
 	}
 }

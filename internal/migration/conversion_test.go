@@ -67,7 +67,9 @@ func (b testBlobs) newGroup(states ...[]byte) *format4pb.Seed {
 }
 
 func newOldTask(record *format4pb.Seed, settings string) oldTask {
-	return oldTask{record: &format4pb.Task{}, catalog: &format4pb.Catalog{Version: 9, Seeds: []*format4pb.Seed{record}, Settings: []byte(settings)}}
+	return oldTask{record: &format4pb.Task{}, catalog: &format4pb.Catalog{
+		Version: 9, Seeds: []*format4pb.Seed{record}, Settings: []byte(settings),
+	}}
 }
 
 func (b testBlobs) convertTask(t *testing.T, old oldTask) *ledgerpb.Catalog {
@@ -105,7 +107,9 @@ func encodeState(state *format4pb.SeedState, recentClients ...uint64) []byte {
 	for _, client := range recentClients {
 		aggregator.RecentUpdates = append(aggregator.RecentUpdates, &format4pb.RecentUpdate{Client: client, Norm: 1, Weight: 1})
 	}
-	return slices.Concat(format4pb.Encode(&format4pb.SeedState{Version: 1, Optimizer: &format4pb.OptimizerState{}, Aggregator: aggregator}), format4pb.Encode(state))
+	return slices.Concat(format4pb.Encode(&format4pb.SeedState{
+		Version: 1, Optimizer: &format4pb.OptimizerState{}, Aggregator: aggregator,
+	}), format4pb.Encode(state))
 }
 
 func TestUnservedUpdatesOfFormats1And2AreBuffered(t *testing.T) {
@@ -115,7 +119,9 @@ func TestUnservedUpdatesOfFormats1And2AreBuffered(t *testing.T) {
 		case "0.1.1":
 			legacy.UnreleasedMass = 1
 		case "0.2.0":
-			buffer := &format4pb.Buffer{Mass: 1, CoefficientSum: 1, MaxNorm: 1, UpdateCount: 1, Slots: []*format4pb.Slot{{Client: testClient, Norm: 1}}}
+			buffer := &format4pb.Buffer{
+				Mass: 1, CoefficientSum: 1, MaxNorm: 1, UpdateCount: 1, Slots: []*format4pb.Slot{{Client: testClient, Norm: 1}},
+			}
 			legacy = &format4pb.LegacySeedState{Optimizer: &format4pb.AggregatorState{Buffer: buffer}}
 		}
 		record := blobs.newGroup(format4pb.Encode(legacy))
@@ -138,14 +144,20 @@ func TestUnservedUpdatesOfFormats1And2AreBuffered(t *testing.T) {
 func TestConversionSucceedsWithAnyLostBlob(t *testing.T) {
 	for lostIndex := range 5 {
 		blobs := testBlobs{}
-		buffer := &format4pb.Buffer{Mass: 1, CoefficientSum: 1, MaxNorm: 1, UpdateCount: 1, Slots: []*format4pb.Slot{{Client: testClient, Norm: 1}}}
-		record := blobs.newGroup(format4pb.Encode(&format4pb.LegacySeedState{AbsorbedMass: 7, Optimizer: &format4pb.AggregatorState{Buffer: buffer}}))
+		buffer := &format4pb.Buffer{
+			Mass: 1, CoefficientSum: 1, MaxNorm: 1, UpdateCount: 1, Slots: []*format4pb.Slot{{Client: testClient, Norm: 1}},
+		}
+		record := blobs.newGroup(format4pb.Encode(&format4pb.LegacySeedState{
+			AbsorbedMass: 7, Optimizer: &format4pb.AggregatorState{Buffer: buffer},
+		}))
 		record.WorkingModel, record.AppliedUpdateCount = blobs.addVector(testParameterCount, 2), 7
 		setVector(record, oldDeltaSum, blobs.addVector(testParameterCount, 0, 0.5))
 		setVector(record, oldSquareSums, blobs.addVector(4, 0.3))
-		delete(blobs, string([][]byte{record.Centroid, record.ServedModel, record.WorkingModel, record.Vectors[0].Digest, record.Vectors[1].Digest}[lostIndex]))
+		delete(blobs,
+			string([][]byte{record.Centroid, record.ServedModel, record.WorkingModel, record.Vectors[0].Digest, record.Vectors[1].Digest}[lostIndex]))
 		seed, _ := blobs.convertSeed(t, record)
-		require.True(t, seed.BufferedUpdateCount >= 1 && seed.BufferedUpdateCount+seed.ReleasedUpdateCount == 7, "without blob %d, the record is %v", lostIndex, seed)
+		require.True(t, seed.BufferedUpdateCount >= 1 && seed.BufferedUpdateCount+seed.ReleasedUpdateCount == 7,
+			"without blob %d, the record is %v", lostIndex, seed)
 	}
 }
 
@@ -166,19 +178,25 @@ func TestOnlyMeanLossesOfSeveralClientsRemain(t *testing.T) {
 		LocalLoss:      &format4pb.RunningMean{Value: 2, Mass: 1, MainClient: &format4pb.MainClient{Client: testClient, Share: 0.95}},
 		WorseThanLocal: &format4pb.RunningMean{Value: 3, Mass: 1, MainClient: &format4pb.MainClient{Client: testClient, Share: 0.2}},
 	})))
-	require.True(t, state.ServedLoss == nil && state.LocalLoss == nil && state.WorseThanLocal.GetValue() == 3, "the state is %v, expected only the last mean", state)
+	require.True(t, state.ServedLoss == nil && state.LocalLoss == nil && state.WorseThanLocal.GetValue() == 3,
+		"the state is %v, expected only the last mean", state)
 	require.True(t, !hasClientKey(format4pb.Encode(state)), "the state has the key of a client")
 }
 
 func TestCheckpointOfFormat2LosesClientKeys(t *testing.T) {
 	blobs := testBlobs{}
-	legacy := &format4pb.LegacySeedState{Contributors: []uint64{testClient}, Optimizer: &format4pb.AggregatorState{RecentUpdates: []*format4pb.RecentUpdate{{Client: testClient}}}}
+	legacy := &format4pb.LegacySeedState{Contributors: []uint64{testClient}, Optimizer: &format4pb.AggregatorState{
+		RecentUpdates: []*format4pb.RecentUpdate{{Client: testClient}},
+	}}
 	record, merged := blobs.newGroup(), blobs.newGroup(format4pb.Encode(legacy))
 	merged.Id = 2
-	record.Checkpoints = []*format4pb.Checkpoint{{Version: 2, ServedModel: record.ServedModel, Merged: merged, Successor: blobs.newGroup(format4pb.Encode(legacy))}}
+	record.Checkpoints = []*format4pb.Checkpoint{
+		{Version: 2, ServedModel: record.ServedModel, Merged: merged, Successor: blobs.newGroup(format4pb.Encode(legacy))},
+	}
 	require.True(t, hasClientKey(format4pb.Encode(record)), "the old record lacks the client's key")
 	seed, _ := blobs.convertSeed(t, record)
-	require.True(t, len(seed.Checkpoints) == 1 && !hasClientKey(format4pb.Encode(seed)), "the record is %v, expected a checkpoint without the client's key", seed)
+	require.True(t, len(seed.Checkpoints) == 1 && !hasClientKey(format4pb.Encode(seed)),
+		"the record is %v, expected a checkpoint without the client's key", seed)
 }
 
 func TestOnlyHistoryOfFormat4WithoutErasureKeepsItsLosses(t *testing.T) {

@@ -30,7 +30,9 @@ func (c *conversion) raiseFormat2Seed(record *format4pb.Seed, state *format4pb.S
 	if err != nil {
 		return err
 	}
-	state.Optimizer = cmp.Or(state.Optimizer, &format4pb.OptimizerState{Damping: initialDamping, ReleasedMass: legacy.AbsorbedMass - legacy.UnreleasedMass})
+	state.Optimizer = cmp.Or(state.Optimizer, &format4pb.OptimizerState{
+		Damping: initialDamping, ReleasedMass: legacy.AbsorbedMass - legacy.UnreleasedMass,
+	})
 	state.Aggregator = cmp.Or(legacy.Optimizer, &format4pb.AggregatorState{})
 	buffer := cmp.Or(state.Aggregator.Buffer, &format4pb.Buffer{})
 	for _, slot := range buffer.Slots {
@@ -52,7 +54,9 @@ func (c *conversion) raiseFormat2Seed(record *format4pb.Seed, state *format4pb.S
 // They count as one client's contribution, since one of their clients may dominate them.
 func (c *conversion) bufferUnservedSum(record *format4pb.Seed, legacy *format4pb.LegacySeedState, buffer *format4pb.Buffer) error {
 	var vectors [4][]float32
-	for index, digest := range [][]byte{record.WorkingModel, record.ServedModel, findVector(record, oldDeltaSum), findVector(record, oldSquareSums)} {
+	for index, digest := range [][]byte{
+		record.WorkingModel, record.ServedModel, findVector(record, oldDeltaSum), findVector(record, oldSquareSums),
+	} {
 		var err error
 		if vectors[index], err = c.readVector(digest); err != nil {
 			return err

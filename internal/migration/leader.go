@@ -104,8 +104,12 @@ func (l Leader) convertTasks(ctx context.Context) (_ *ledgerpb.Migration, err er
 	return command, nil
 }
 
-func (l Leader) migrateTask(ctx context.Context, task *ledgerpb.NamedTask, view *replay.View, reader kv.Reader) (*ledgerpb.MigratedTask, error) {
-	migrated := &ledgerpb.MigratedTask{Number: task.Number, Control: format4pb.Transcode[ledgerpb.Control](view.Control), Catalog: &ledgerpb.Catalog{}}
+func (l Leader) migrateTask(
+	ctx context.Context, task *ledgerpb.NamedTask, view *replay.View, reader kv.Reader,
+) (*ledgerpb.MigratedTask, error) {
+	migrated := &ledgerpb.MigratedTask{
+		Number: task.Number, Control: format4pb.Transcode[ledgerpb.Control](view.Control), Catalog: &ledgerpb.Catalog{},
+	}
 	if migrated.Control.FormatVersion = ledger.FormatVersion; !view.HasTask() {
 		return migrated, nil
 	}

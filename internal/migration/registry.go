@@ -43,7 +43,9 @@ func (c *conversion) convertHead(seed *seedConversion) error {
 	if record.ReleasedVersion == 0 {
 		return nil
 	}
-	head := newEntry(&ledgerpb.EntryID{Group: record.Id, Version: c.catalog.Version, Index: uint32(len(record.Checkpoints))}, record, seed.oldCheck)
+	head := newEntry(&ledgerpb.EntryID{
+		Group: record.Id, Version: c.catalog.Version, Index: uint32(len(record.Checkpoints)),
+	}, record, seed.oldCheck)
 	seed.record.Head, head.Mass = head, state.Optimizer.GetReleasedMass()
 	var err error
 	if seed.record.ServedModel, err = c.repairVariances(record.ServedModel); err != nil {
@@ -63,7 +65,9 @@ func (c *conversion) convertHead(seed *seedConversion) error {
 	if err != nil {
 		return ignoreLoss(err)
 	}
-	centroid := registry.Centroid{Values: values[:c.layout.SignatureSize], Noise: state.CentroidNoise, SquaredRadius: state.SquaredRadius.GetValue()}
+	centroid := registry.Centroid{
+		Values: values[:c.layout.SignatureSize], Noise: state.CentroidNoise, SquaredRadius: state.SquaredRadius.GetValue(),
+	}
 	if coverage := registry.NewCoverage(centroid, nil); coverage.Region != nil {
 		head.SquaredNorm, head.Noisy = coverage.SquaredNorm, coverage.IsNoisy
 		head.Region, err = c.addVector(coverage.Region.(registry.Values))
@@ -97,7 +101,9 @@ func (c *conversion) convertCheckpoints(seed *seedConversion) error {
 	oldCheckpoints := slices.SortedStableFunc(slices.Values(seed.oldRecord.Checkpoints), func(left, right *format4pb.Checkpoint) int {
 		return cmp.Compare(left.Version, right.Version)
 	})
-	slices.SortStableFunc(seed.record.Checkpoints, func(left, right *ledgerpb.Checkpoint) int { return cmp.Compare(left.Version, right.Version) })
+	slices.SortStableFunc(seed.record.Checkpoints, func(left, right *ledgerpb.Checkpoint) int {
+		return cmp.Compare(left.Version, right.Version)
+	})
 	for index, checkpoint := range seed.record.Checkpoints {
 		old := oldCheckpoints[index]
 		id := &ledgerpb.EntryID{Group: seed.record.Id, Version: checkpoint.Version, Index: uint32(index)}

@@ -66,7 +66,8 @@ func estimateSlotSums(buffer *format4pb.Buffer, squareSums []float32) []float32 
 	}
 	for index, slot := range buffer.Slots {
 		for row, square := range squareSums {
-			sums[index%maxSegmentCount*len(squareSums)+row] += float32((slot.Norm*slot.Norm + slot.OtherSquaredNorms) / total * float64(square))
+			sums[index%maxSegmentCount*len(squareSums)+row] += float32(
+				(slot.Norm*slot.Norm + slot.OtherSquaredNorms) / total * float64(square))
 		}
 	}
 	return sums

@@ -58,7 +58,8 @@ func TestInvariantsHold(t *testing.T) {
 		t.Run(macros, func(t *testing.T) {
 			t.Parallel()
 			report := searchModel(t, macros)
-			if !strings.Contains(report, "errors: 0") || strings.Contains(report, "not completed") || strings.Contains(report, "too small") {
+			if !strings.Contains(report, "errors: 0") ||
+				strings.Contains(report, "not completed") || strings.Contains(report, "too small") {
 				t.Fatalf("expected a complete search without errors, got:\n%s", report)
 			}
 			t.Log(stateCountPattern.FindString(report))

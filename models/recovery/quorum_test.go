@@ -86,14 +86,16 @@ func (m quorumModel) expandState(s quorumState) {
 	for index := range max(m.voterCount, m.nextVoterCount) {
 		m.stepReplicate(s, index)
 		m.stepPoll(s, index)
-		if v := &s.voters[index]; m.getLogLength() > 1 && !v.hasApplied && min(v.length, s.commitIndex) > 0 && (index != subject || !s.isRestarted || s.isAdmitted) {
+		if v := &s.voters[index]; m.getLogLength() > 1 && !v.hasApplied &&
+			min(v.length, s.commitIndex) > 0 && (index != subject || !s.isRestarted || s.isAdmitted) {
 			next := s
 			next.voters[index].hasApplied = true
 			m.emit("apply the change", next)
 		}
 	}
 	m.stepRollBack(s)
-	if leader := s.voters[leaderIndex]; leader.length < m.getLogLength() && !s.hasLeaderResigned && (leader.hasApplied || m.appendsDuringChange) {
+	if leader := s.voters[leaderIndex]; leader.length < m.getLogLength() &&
+		!s.hasLeaderResigned && (leader.hasApplied || m.appendsDuringChange) {
 		next := s
 		next.voters[leaderIndex].length++
 		m.emit("propose the entry", next)
@@ -206,9 +208,11 @@ func (m quorumModel) stepAdmit(s quorumState) {
 func (m quorumModel) canElectStaleLeader(s quorumState) bool {
 	for index, candidate := range s.voters {
 		isSupported := func(index int) bool {
-			return s.voters[index].length <= candidate.length && (index != subject || !s.isRestarted || s.isAdmitted && candidate.length >= s.floor)
+			return s.voters[index].length <= candidate.length &&
+				(index != subject || !s.isRestarted || s.isAdmitted && candidate.length >= s.floor)
 		}
-		if index < m.countVoters(candidate.replica) && candidate.length < s.commitIndex && isSupported(index) && m.hasMajority(candidate.replica, isSupported) {
+		if index < m.countVoters(candidate.replica) && candidate.length < s.commitIndex &&
+			isSupported(index) && m.hasMajority(candidate.replica, isSupported) {
 			return true
 		}
 	}

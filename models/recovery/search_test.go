@@ -20,7 +20,9 @@ func findViolation(s *state) violation {
 }
 
 // searchBreadthFirst returns a shortest trace to a state that isViolation accepts, or "".
-func searchBreadthFirst[State comparable](initial State, isViolation func(State) bool, expand func(State, func(string, State))) (trace string, stateCount int) {
+func searchBreadthFirst[State comparable](
+	initial State, isViolation func(State) bool, expand func(State, func(string, State)),
+) (trace string, stateCount int) {
 	type visit struct {
 		state       State
 		parentIndex int32

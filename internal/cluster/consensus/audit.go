@@ -98,7 +98,8 @@ func (a *auditor) auditHash(index, ownHash uint64) bool {
 		}
 	}
 	if len(differing) > 0 {
-		a.alarms.reportAlarm(stateHashAlarm, fmt.Sprintf("the state hash differs from that of nodes %v, and none has a majority", differing))
+		a.alarms.reportAlarm(stateHashAlarm,
+			fmt.Sprintf("the state hash differs from that of nodes %v, and none has a majority", differing))
 	}
 	return false
 }

@@ -88,7 +88,8 @@ func TestPollOfUnconfirmedProcessIsRefused(t *testing.T) {
 		former.SetPeers(map[uint64]string{1: c.nodes[1].address})
 		require.NoError(t, former.Start())
 		request := &wire.PollRequest{RaftId: c.nodes[2].getRaftID(), Incarnation: &wire.Incarnation{Number: 9}}
-		require.ErrorContains(t, transport.CallProto(t.Context(), former, 1, pollMethod, request, &wire.PollReply{}), "another process runs node 2")
+		require.ErrorContains(t, transport.CallProto(t.Context(), former, 1, pollMethod, request, &wire.PollReply{}),
+			"another process runs node 2")
 	})
 }
 
@@ -102,7 +103,8 @@ func TestStartingNodeFindsReplacedPeers(t *testing.T) {
 		for _, nodeID := range []uint64{2, 3} {
 			c.crashNodes(nodeID)
 			c.writeKeys(5, 1)
-			require.NoError(t, c.nodes[4].ReplaceMember(c.newContext(waitTimeout), nodeID, c.addMachine(nodeID, fmt.Sprint("spare", nodeID))))
+			require.NoError(t, c.nodes[4].ReplaceMember(c.newContext(waitTimeout),
+				nodeID, c.addMachine(nodeID, fmt.Sprint("spare", nodeID))))
 			c.startNodes(nodeID)
 			c.waitForState(nodeID, StateServing)
 		}

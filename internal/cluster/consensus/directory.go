@@ -123,7 +123,8 @@ func (r *Replica) isDiskTrusted(opened *store.Store, previous *wire.Incarnation)
 		return false
 	}
 	if previous == nil || r.options.TrustedIncarnation != formatIncarnation(previous) {
-		r.options.Logger.Warn("ignoring --trust-disk, which does not name the previous start of this disk", "value", r.options.TrustedIncarnation)
+		r.options.Logger.Warn("ignoring --trust-disk, which does not name the previous start of this disk",
+			"value", r.options.TrustedIncarnation)
 		return false
 	}
 	r.options.Logger.Warn("trusting the disk for this start; if it is an older image, acknowledged updates may be lost")

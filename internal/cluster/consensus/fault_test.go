@@ -103,7 +103,9 @@ func (c *testCluster) beginMembershipChange(throughNodeID uint64) (finish func()
 	firstAttempt.Go(func() { _ = change(replica, ctx) })
 	return func() {
 		firstAttempt.Wait()
-		c.waitUntil("the members have changed", func() bool { return change(c.nodes[throughNodeID].Replica, c.newContext(recoveryGrace)) == nil })
+		c.waitUntil("the members have changed", func() bool {
+			return change(c.nodes[throughNodeID].Replica, c.newContext(recoveryGrace)) == nil
+		})
 		if !isAddition {
 			c.waitForState(extraNodeID, StateRemoved)
 			c.crashNodes(extraNodeID)

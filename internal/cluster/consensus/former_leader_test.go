@@ -23,7 +23,9 @@ func TestUncommittedMembershipChangeOfRestartedLeaderOnlyDelaysElection(t *testi
 				c.crashNodes(followers[0], followers[1])
 				c.network.PartitionOneWay(c.listAddresses(leader), c.listAddresses(followers[2:]...))
 				current := c.nodes[leader].view.Load()
-				next := require.Value(planChange(current.membership, &wire.ChangeRequest{Type: wire.ChangeRequest_ADD, NodeId: 6, PeerAddress: "node6"}))
+				next := require.Value(planChange(current.membership, &wire.ChangeRequest{
+					Type: wire.ChangeRequest_ADD, NodeId: 6, PeerAddress: "node6",
+				}))
 				require.NoError(t, current.session.reconfigurer.proposeChange(t.Context(), current.membership, next))
 				c.crashNodes(leader)
 				c.startNodes(leader, followers[1])

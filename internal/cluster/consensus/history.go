@@ -94,7 +94,8 @@ func (h *historyChecker) isMessageConflicting(message *raftpb.Message) bool {
 		return h.contradictsApplied(metadata.GetTerm(), metadata.GetIndex(), nil)
 	case raftpb.MsgAppResp:
 		// A follower answers an append below its commit index with that index.
-		return !message.GetReject() && message.GetIndex() > h.lastAppendedIndex && h.isLeader() && message.GetTerm() == h.raft.BasicStatus().GetTerm()
+		return !message.GetReject() && message.GetIndex() > h.lastAppendedIndex &&
+			h.isLeader() && message.GetTerm() == h.raft.BasicStatus().GetTerm()
 	default:
 		return false
 	}
@@ -102,14 +103,17 @@ func (h *historyChecker) isMessageConflicting(message *raftpb.Message) bool {
 
 // listConflicts returns the node IDs of the members with a conflicting history.
 func (h *historyChecker) listConflicts(membership *wire.Membership) []uint64 {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.conflicts)), func(nodeID uint64) bool { return membership.FindMember(nodeID) == nil })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.conflicts)), func(nodeID uint64) bool {
+		return membership.FindMember(nodeID) == nil
+	})
 }
 
 // checkConflicts updates the alarm, and returns an error if this node is in conflict with a majority of membership.
 func (h *historyChecker) checkConflicts(membership *wire.Membership) error {
 	nodeIDs, alarm := h.listConflicts(membership), ""
 	if len(nodeIDs) > 0 {
-		alarm = fmt.Sprintf("nodes %v have committed other entries than this node, so a disk was rolled back and acknowledged updates may be lost", nodeIDs)
+		alarm = fmt.Sprintf(
+			"nodes %v have committed other entries than this node, so a disk was rolled back and acknowledged updates may be lost", nodeIDs)
 	}
 	h.alarms.setAlarm(historyConflictAlarm, alarm)
 	if membership.HasMajority(func(member *wire.Member) bool { return slices.Contains(nodeIDs, member.NodeId) }) {

@@ -16,8 +16,12 @@ func TestHeartbeatResponsesDoNotMultiplyAProbe(t *testing.T) {
 		leader, follower := c.nodes[leaderID].view.Load(), c.nodes[followerIDs[0]].view.Load().session
 		c.crashNodes(followerIDs[0])
 		c.writeKeys(leaderID, 10)
-		response := &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &follower.raftID, To: &leader.session.raftID, Term: &leader.term}
-		envelope := inboundEnvelope{incarnationNumber: follower.incarnation.Number, messages: slices.Repeat([]*raftpb.Message{response}, 100)}
+		response := &raftpb.Message{
+			Type: raftpb.MsgHeartbeatResp.Enum(), From: &follower.raftID, To: &leader.session.raftID, Term: &leader.term,
+		}
+		envelope := inboundEnvelope{
+			incarnationNumber: follower.incarnation.Number, messages: slices.Repeat([]*raftpb.Message{response}, 100),
+		}
 		// The second burst shows that a lost probe is repeated.
 		for burst := range 2 {
 			time.Sleep(2 * time.Second)

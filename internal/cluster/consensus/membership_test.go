@@ -183,7 +183,9 @@ func TestIdleClusterLeavesJointConfigurationAfterFailedTransfer(t *testing.T) {
 		c.runOnLoop(leader, func(s *session) {
 			next := s.membership
 			for _, step := range []wire.ChangeRequest_Type{wire.ChangeRequest_JOIN, wire.ChangeRequest_PROMOTE} {
-				next = require.Value(planChange(next, &wire.ChangeRequest{Type: step, NodeId: followers[1], RaftId: composeRaftID(followers[1], 2)}))
+				next = require.Value(planChange(next, &wire.ChangeRequest{
+					Type: step, NodeId: followers[1], RaftId: composeRaftID(followers[1], 2),
+				}))
 			}
 			if err := s.raft.ProposeConfChange(require.Value(buildConfChange(s.membership, next))); err != nil {
 				t.Error(err)

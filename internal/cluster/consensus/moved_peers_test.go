@@ -39,7 +39,8 @@ func (c *testCluster) divergeNodeAndMovePeers() (divergedID uint64, peerIDs []ui
 	c.removeVoter(peerIDs[0], 5)
 	c.writeKeys(peerIDs[0], 1)
 	time.Sleep(recoveryGrace) // Pending polls, which carry a membership with nodes 4 and 5, time out.
-	require.True(c.t, c.nodes[peerIDs[0]].GetStatus().AppliedIndex < c.nodes[divergedID].GetStatus().AppliedIndex, "the majority has passed the applied index of the diverged node")
+	require.True(c.t, c.nodes[peerIDs[0]].GetStatus().AppliedIndex < c.nodes[divergedID].GetStatus().AppliedIndex,
+		"the majority has passed the applied index of the diverged node")
 	return divergedID, peerIDs
 }
 

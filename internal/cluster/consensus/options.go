@@ -31,7 +31,8 @@ type timeouts struct {
 	electionTimeout   time.Duration // 600 ms
 	heartbeatInterval time.Duration // 100 ms
 	recoveryGrace     time.Duration // 5 s; see restart.Check.Grace
-	// voterCheckTimeout (2 s) is how long a voter may take to store an entry that is already committed, and still count in checkQuorumAfter.
+	// voterCheckTimeout (2 s) is how long a voter may take to store an entry that is already committed, and still count
+	// in checkQuorumAfter.
 	voterCheckTimeout time.Duration
 }
 

@@ -42,7 +42,8 @@ func TestProcessOnCopiedDiskDoesNotDisplaceMember(t *testing.T) {
 
 func (c *testCluster) addVoter(throughNodeID, nodeID uint64) {
 	c.t.Helper()
-	require.NoError(c.t, c.nodes[throughNodeID].AddMember(c.newContext(waitTimeout), nodeID, c.addMachine(nodeID, fmt.Sprint("node", nodeID))))
+	require.NoError(c.t, c.nodes[throughNodeID].AddMember(c.newContext(waitTimeout),
+		nodeID, c.addMachine(nodeID, fmt.Sprint("node", nodeID))))
 	c.startNodes(nodeID)
 	c.waitForState(nodeID, StateServing)
 }
@@ -92,7 +93,8 @@ func TestUncommittedEntriesOfPartitionedLeaderDoNotBlockElection(t *testing.T) {
 	})
 }
 
-// rollBackBehindPartition restarts followers[1] from image. Only leader, which cannot send to followers[2:], then holds the last committed entries.
+// rollBackBehindPartition restarts followers[1] from image.
+// Only leader, which cannot send to followers[2:], then holds the last committed entries.
 func (c *testCluster) rollBackBehindPartition(leader uint64, followers []uint64, image *vfs.MemFS) {
 	c.network.PartitionOneWay(c.listAddresses(leader, followers[0], followers[1]), c.listAddresses(followers[2:]...))
 	time.Sleep(recoveryGrace)

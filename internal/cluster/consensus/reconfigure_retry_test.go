@@ -15,9 +15,13 @@ func TestEffectiveChangeIsNotRejectedAfterRemovalOfItsSender(t *testing.T) {
 		require.NoError(t, c.nodes[leader].RemoveMember(ctx, sender))
 		reconfigurer := c.nodes[leader].view.Load().session.reconfigurer
 
-		reply := require.Value(reconfigurer.handleChange(ctx, sender, &wire.ChangeRequest{Type: wire.ChangeRequest_ADD, NodeId: 4, PeerAddress: "fourth"}))
+		reply := require.Value(reconfigurer.handleChange(ctx, sender, &wire.ChangeRequest{
+			Type: wire.ChangeRequest_ADD, NodeId: 4, PeerAddress: "fourth",
+		}))
 		require.True(t, reply.Rejection == "", "a change that took effect was rejected: %s", reply.Rejection)
-		reply = require.Value(reconfigurer.handleChange(ctx, sender, &wire.ChangeRequest{Type: wire.ChangeRequest_ADD, NodeId: 5, PeerAddress: "fifth"}))
+		reply = require.Value(reconfigurer.handleChange(ctx, sender, &wire.ChangeRequest{
+			Type: wire.ChangeRequest_ADD, NodeId: 5, PeerAddress: "fifth",
+		}))
 		require.True(t, reply.Rejection != "", "removed node %d changed the membership", sender)
 	})
 }

@@ -195,7 +195,9 @@ func (r *recovery) isRemoved() bool {
 // isRemovalDurable reports whether this node may stop. Raft adopts a configuration when it is applied,
 // which is not synced, so after a power loss the other voters can need this node's vote again.
 func (r *recovery) isRemovalDurable() bool {
-	return r.isRemoved() && r.newest.HasMajority(func(member *wire.Member) bool { return r.membershipIndexes[member.NodeId] >= r.newest.Index })
+	return r.isRemoved() && r.newest.HasMajority(func(member *wire.Member) bool {
+		return r.membershipIndexes[member.NodeId] >= r.newest.Index
+	})
 }
 
 // startRaft uses up this node's vote in highestTerm.

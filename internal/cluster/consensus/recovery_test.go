@@ -169,7 +169,9 @@ func TestAnswerContradictsOnlyMissingAcknowledgments(t *testing.T) {
 			{term + 1, term + 1, 0, index - 1, nil},
 			{term + 1, term + 1, term + 1, index, restart.ErrContradicted},
 		} {
-			disk := restart.Disk{Incarnation: s.incarnation, Term: test.ownTerm, CommitIndex: index - 1, Last: uncommitted, FindTerm: s.store.Log.Term}
+			disk := restart.Disk{
+				Incarnation: s.incarnation, Term: test.ownTerm, CommitIndex: index - 1, Last: uncommitted, FindTerm: s.store.Log.Term,
+			}
 			err := disk.CheckAnswer(&wire.PollReply{
 				Term: test.leaderTerm, Fence: s.incarnation, Match: &wire.Position{Term: test.matchTerm, Index: test.matchIndex},
 			})

@@ -200,7 +200,8 @@ func TestLaggingNodeReceivesSnapshot(t *testing.T) {
 		c.crashNodes(followers[0])
 		// Several pages, and a command larger than a page.
 		for index := range 3 {
-			_, err := c.nodes[leader].Propose(c.newContext(time.Second), append(fmt.Append(nil, "large", index, "="), make([]byte, 3<<20)...))
+			_, err := c.nodes[leader].Propose(c.newContext(time.Second),
+				append(fmt.Append(nil, "large", index, "="), make([]byte, 3<<20)...))
 			require.NoError(t, err)
 		}
 		c.writeKeys(leader, 200)

@@ -39,7 +39,8 @@ func TestBareMajorityOfEvenVoterCountRestartsAfterGrace(t *testing.T) {
 				c.startNodes(rolledBack, followers[1])
 				c.startNodes(stale...)
 				time.Sleep(recoveryGrace - heartbeatInterval)
-				require.True(t, c.nodes[rolledBack].GetStatus().State == StateStarting, "node %d did not wait for the grace period", rolledBack)
+				require.True(t, c.nodes[rolledBack].GetStatus().State == StateStarting,
+					"node %d did not wait for the grace period", rolledBack)
 				c.waitForConvergence()
 			})
 		})
@@ -111,7 +112,9 @@ func TestUnappliedMembershipChangeOfPeerNeedsItsOwnAnswers(t *testing.T) {
 		leader, followers := c.findRoles()
 		c.crashNodes(followers[1:]...)
 		c.runOnLoop(leader, func(s *session) {
-			next := require.Value(planChange(s.membership, &wire.ChangeRequest{Type: wire.ChangeRequest_ADD, NodeId: 5, PeerAddress: "node5"}))
+			next := require.Value(planChange(s.membership, &wire.ChangeRequest{
+				Type: wire.ChangeRequest_ADD, NodeId: 5, PeerAddress: "node5",
+			}))
 			next.FindMember(5).VoterId = composeRaftID(5, 2)
 			if err := s.raft.ProposeConfChange(require.Value(buildConfChange(s.membership, next))); err != nil {
 				t.Error(err)
@@ -145,8 +148,11 @@ func TestLeaderAppendsNothingAfterUnappliedMembershipChange(t *testing.T) {
 		c.network.Isolate(c.nodes[leader].address)
 		current := c.nodes[leader].view.Load()
 		expectedIndex := current.session.store.GetLastPosition().Index + 1
-		next := require.Value(planChange(current.membership, &wire.ChangeRequest{Type: wire.ChangeRequest_ADD, NodeId: 4, PeerAddress: "node4"}))
-		require.ErrorIs(t, current.session.reconfigurer.proposeChange(c.newContext(heartbeatInterval), current.membership, next), context.DeadlineExceeded)
+		next := require.Value(planChange(current.membership, &wire.ChangeRequest{
+			Type: wire.ChangeRequest_ADD, NodeId: 4, PeerAddress: "node4",
+		}))
+		require.ErrorIs(t, current.session.reconfigurer.proposeChange(c.newContext(heartbeatInterval),
+			current.membership, next), context.DeadlineExceeded)
 		require.ErrorIs(t, c.tryWrite(c.nodes[leader].Replica, heartbeatInterval), context.DeadlineExceeded)
 		lastIndex := current.session.store.GetLastPosition().Index
 		require.True(t, lastIndex == expectedIndex, "the log ends at index %d, expected %d", lastIndex, expectedIndex)

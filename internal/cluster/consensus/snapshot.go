@@ -145,7 +145,9 @@ func (r *snapshotReceiver) close() {
 	r.discardTransfer()
 }
 
-func (r *snapshotReceiver) handleSnapshotChunk(ctx context.Context, fromNodeID uint64, chunk *wire.SnapshotChunk) (*wire.SnapshotReply, error) {
+func (r *snapshotReceiver) handleSnapshotChunk(
+	ctx context.Context, fromNodeID uint64, chunk *wire.SnapshotChunk,
+) (*wire.SnapshotReply, error) {
 	if err := r.permit.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -189,7 +191,8 @@ func (s *session) installSnapshot(fromNodeID uint64, staging *store.Staging, tra
 		Type: raftpb.MsgSnap.Enum(), From: &trailer.FromRaftId, To: &trailer.ToRaftId, Term: &trailer.LeaderTerm,
 		Snapshot: buildRaftSnapshot(trailer.Applied.GetPosition(), trailer.Membership),
 	}
-	if extractNodeID(trailer.FromRaftId) != fromNodeID || !s.recovery.isAcceptable(message, trailer.IncarnationNumber) || !s.history.verifyMessage(message) {
+	if extractNodeID(trailer.FromRaftId) != fromNodeID ||
+		!s.recovery.isAcceptable(message, trailer.IncarnationNumber) || !s.history.verifyMessage(message) {
 		return errors.New("the replica is starting, or the snapshot's sender is fenced or has a conflicting history")
 	}
 	if err := s.drainWorkers(); err != nil {

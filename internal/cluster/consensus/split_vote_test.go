@@ -11,7 +11,8 @@ import (
 
 var failoverCount = flag.Int("failovers", 100, "number of failovers with a long round trip")
 
-// measureFailover isolates the leader at roundTripTime, and returns the virtual time until another node has committed an entry as the leader.
+// measureFailover isolates the leader at roundTripTime, and returns the virtual time until another node has committed
+// an entry as the leader.
 // It returns once timeout has passed, and leaves the network healed and fast.
 func (c *testCluster) measureFailover(roundTripTime, timeout time.Duration) time.Duration {
 	const delayStep = 25 * time.Millisecond

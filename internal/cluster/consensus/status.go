@@ -123,7 +123,9 @@ func (r *Replica) GetStatus() Status {
 		Alarms:       append([]string(nil), current.alarms...),
 	}
 	for index, member := range current.membership.GetMembers() {
-		status.Members[index] = Member{NodeID: member.NodeId, PeerAddress: member.PeerAddress, Voter: member.VoterId != 0, Recovering: member.LearnerId != 0}
+		status.Members[index] = Member{
+			NodeID: member.NodeId, PeerAddress: member.PeerAddress, Voter: member.VoterId != 0, Recovering: member.LearnerId != 0,
+		}
 	}
 	return status
 }

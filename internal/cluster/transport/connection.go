@@ -43,7 +43,9 @@ func newConnection(ctx context.Context, t *Transport) *connection {
 
 // bindToProcess fails the connection once remote is no longer the member.
 func (c *connection) bindToProcess(remote *process) {
-	stop := context.AfterFunc(remote.ctx, func() { c.fail(errors.New("another process answers at the peer's address, or the peer was removed")) })
+	stop := context.AfterFunc(remote.ctx, func() {
+		c.fail(errors.New("another process answers at the peer's address, or the peer was removed"))
+	})
 	context.AfterFunc(c.ctx, func() { stop() })
 }
 

@@ -67,7 +67,8 @@ func TestFlushIntervalLeavesTimeForTheRoundTrips(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			}
 			if interval := nodes[1].GetFlushInterval(); interval != expectedMilliseconds*time.Millisecond {
-				t.Errorf("a round trip of %d ms gives the interval %v, expected %d ms", roundTripMilliseconds, interval, expectedMilliseconds)
+				t.Errorf("a round trip of %d ms gives the interval %v, expected %d ms",
+					roundTripMilliseconds, interval, expectedMilliseconds)
 			}
 		})
 	}

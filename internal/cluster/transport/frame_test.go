@@ -27,7 +27,8 @@ func FuzzReadHello(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := readHello(bytes.NewReader(decoded.encode())); err != nil || again != decoded || len(decoded.encode()) > len(input) {
+		if again, err := readHello(bytes.NewReader(decoded.encode())); err != nil ||
+			again != decoded || len(decoded.encode()) > len(input) {
 			t.Fatalf("hello %+v decodes back to %+v, error %v", decoded, again, err)
 		}
 	})

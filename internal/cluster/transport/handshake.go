@@ -28,7 +28,8 @@ const (
 	handshakeTicks    = 30
 )
 
-var errOldRelease = errors.New("the peer runs release 0.3 or earlier; to upgrade, stop the whole cluster, then start every node with this release")
+var errOldRelease = errors.New(
+	"the peer runs release 0.3 or earlier; to upgrade, stop the whole cluster, then start every node with this release")
 
 type connectionKind byte
 
@@ -105,7 +106,9 @@ func (t *Transport) writeHello(s *socket, own hello) error {
 }
 
 // dialAddress connects to nodeID and authenticates it. The socket closes when ctx ends.
-func (t *Transport) dialAddress(ctx context.Context, nodeID uint64, address string, kind connectionKind) (_ *socket, nonceHash nonce, _ error) {
+func (t *Transport) dialAddress(
+	ctx context.Context, nodeID uint64, address string, kind connectionKind,
+) (_ *socket, nonceHash nonce, _ error) {
 	deadline := time.Now().Add(handshakeTicks * t.tickInterval)
 	dialContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()

@@ -51,7 +51,9 @@ func TestHungConnectionIsReplaced(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				network, dialed := memnet.New(1), make(chan *hangingConnection, 100)
 				startNode(t, network, 2)
-				first := startNode(t, network, 1, func(options *transport.Options) { options.Network = hangingNetwork{options.Network, dialed} })
+				first := startNode(t, network, 1, func(options *transport.Options) {
+					options.Network = hangingNetwork{options.Network, dialed}
+				})
 				var connections []*hangingConnection
 				for _, method := range methods {
 					if _, err := first.Call(t.Context(), 2, method); err != nil {

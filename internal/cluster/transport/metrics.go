@@ -37,7 +37,8 @@ func newMetrics(t *Transport) metrics {
 		droppedMessages: newCounter("dropped_messages_total", "One-way messages dropped for an unreachable peer or a full queue."),
 		peerFailures:    newCounter("peer_failures_total", "Transitions of a peer from reachable to unreachable."),
 		methodBytes: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "acfl_transport_method_bytes_total", Help: "Body bytes of this node's messages and requests to peers, and of their replies.",
+			Name: "acfl_transport_method_bytes_total",
+			Help: "Body bytes of this node's messages and requests to peers, and of their replies.",
 		}, []string{"method"}),
 		resets: &resetHistory{times: map[uint64][]time.Time{}},
 	}

@@ -31,7 +31,8 @@ func (n *redirectingNetwork) Dial(ctx context.Context, address string) (net.Conn
 }
 
 // callFromFormerMachine moves the address of node 2 to a replacement, and renews the certificate of the former machine.
-// It returns the error of that machine's calls to node 1, on its open connection and on a new one. With resetsFirst, node 1 also reconnects.
+// It returns the error of that machine's calls to node 1, on its open connection and on a new one.
+// With resetsFirst, node 1 also reconnects.
 func callFromFormerMachine(t *testing.T, resetsFirst bool) error {
 	configs, network := storetest.GenerateTLSConfigs(t, 2), memnet.New(1)
 	redirection := &redirectingNetwork{Network: network.GetHost(addresses[1])}

@@ -70,7 +70,8 @@ type peer struct {
 	lanes [laneCount]*outbound
 	// process is nil until a dial succeeds.
 	process *process
-	// failure is the latest cause of peerDown. releaseMismatch explains it better: an old release closes a dialer's connection without a hello.
+	// failure is the latest cause of peerDown. releaseMismatch explains it better: an old release closes a dialer's
+	// connection without a hello.
 	failure, releaseMismatch error
 }
 

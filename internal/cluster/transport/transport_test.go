@@ -108,7 +108,8 @@ func TestProtoCallsAndRemoteErrors(t *testing.T) {
 			t.Fatalf("reply %q, error %v", reply.Value, err)
 		}
 		var remote *transport.RemoteError
-		if err := transport.CallProto(t.Context(), first, 2, method, wrapperspb.Int64(-1), &reply); !errors.As(err, &remote) || remote.Message != "negative value" {
+		if err := transport.CallProto(t.Context(), first, 2, method, wrapperspb.Int64(-1),
+			&reply); !errors.As(err, &remote) || remote.Message != "negative value" {
 			t.Fatalf("error is %v", err)
 		}
 		if _, err := first.Call(t.Context(), 2, transport.Method{Name: "absent"}); !errors.As(err, &remote) {

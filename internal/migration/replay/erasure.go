@@ -15,7 +15,10 @@ const maxPendingErasures = 1024
 // The client's last update can be in the open epoch. So the Publish of that epoch is the one that must omit the client,
 // and Client.ErasedEpoch tells every node, however late it catches up, which of its stored signatures precede the erasure.
 func (l *Ledger) eraseClient(store kv.Store, key []byte, client *format4pb.Client) (*format4pb.Client, error) {
-	erased := &format4pb.Client{Sequence: client.Sequence, BodyDigest: client.BodyDigest, Blocked: client.Blocked, Window: client.Window, UnblockCount: client.UnblockCount}
+	erased := &format4pb.Client{
+		Sequence: client.Sequence, BodyDigest: client.BodyDigest, Blocked: client.Blocked,
+		Window: client.Window, UnblockCount: client.UnblockCount,
+	}
 	erased.BlockChangeUnixMilliseconds = client.BlockChangeUnixMilliseconds
 	if l.view.isFormatActive(format3) {
 		if pendingCount := len(l.view.Control.PendingErasures); pendingCount >= maxPendingErasures {
@@ -36,5 +39,7 @@ func (l *Ledger) eraseClient(store kv.Store, key []byte, client *format4pb.Clien
 
 // listSealedErasures returns the erasures that the next Publish carries out. They are a prefix of the pending ones.
 func (v *View) listSealedErasures() []*format4pb.Erasure {
-	return slices.DeleteFunc(slices.Clone(v.Control.PendingErasures), func(erasure *format4pb.Erasure) bool { return erasure.Epoch >= v.getOpenEpoch() })
+	return slices.DeleteFunc(slices.Clone(v.Control.PendingErasures), func(erasure *format4pb.Erasure) bool {
+		return erasure.Epoch >= v.getOpenEpoch()
+	})
 }

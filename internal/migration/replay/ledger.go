@@ -30,7 +30,8 @@ func newRejection(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", errRejected, fmt.Sprintf(format, arguments...))
 }
 
-// Ledger is the state of one task. It caches all stored state but the clients, events, samples and outcomes. It is not safe for concurrent use.
+// Ledger is the state of one task. It caches all stored state but the clients, events, samples and outcomes.
+// It is not safe for concurrent use.
 type Ledger struct {
 	view        View
 	openUpdates []*format4pb.Update

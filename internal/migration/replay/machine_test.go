@@ -38,18 +38,24 @@ func (m *testMachine) applyOldCommand(formatVersion uint32, command *format4pb.C
 // publishOldEpoch creates a task with group 1, and publishes an epoch whose sample has a loss.
 func (m *testMachine) publishOldEpoch(formatVersion uint32) {
 	seeds := []*format4pb.Seed{{Id: 1}}
-	create := &format4pb.CreateTask{Generation: 1, Task: &format4pb.Task{Id: "task"}, Catalog: &format4pb.Catalog{Seeds: seeds, NextSeedId: 2}}
+	create := &format4pb.CreateTask{
+		Generation: 1, Task: &format4pb.Task{Id: "task"}, Catalog: &format4pb.Catalog{Seeds: seeds, NextSeedId: 2},
+	}
 	samples := []*format4pb.GroupSample{{Group: 1, Support: 7, ServedLoss: new(2.5)}}
 	publish := &format4pb.Publish{Epoch: 1, Generation: 1, Seeds: seeds, NextSeedId: 2, Samples: samples}
 	m.applyOldCommand(formatVersion, &format4pb.Command{Kind: &format4pb.Command_CreateTask{CreateTask: create}})
-	m.applyOldCommand(format1, &format4pb.Command{Kind: &format4pb.Command_Seal{Seal: &format4pb.Seal{Epoch: 1, ElapsedMilliseconds: 10_000}}})
+	m.applyOldCommand(format1, &format4pb.Command{
+		Kind: &format4pb.Command_Seal{Seal: &format4pb.Seal{Epoch: 1, ElapsedMilliseconds: 10_000}},
+	})
 	m.applyOldCommand(formatVersion, &format4pb.Command{Kind: &format4pb.Command_Publish{Publish: publish}})
 }
 
 // buildParts returns a migration that only copies the records, in several parts.
 func (m *testMachine) buildParts(commandID string) []*ledgerpb.Part {
 	view := m.old.GetLedger(DefaultTaskNumber).GetView()
-	task := &ledgerpb.MigratedTask{Control: format4pb.Transcode[ledgerpb.Control](view.Control), Catalog: format4pb.Transcode[ledgerpb.Catalog](view.Catalog)}
+	task := &ledgerpb.MigratedTask{
+		Control: format4pb.Transcode[ledgerpb.Control](view.Control), Catalog: format4pb.Transcode[ledgerpb.Catalog](view.Catalog),
+	}
 	task.Control.FormatVersion, task.Control.Task.MaxPersonalSampleVersion = ledger.FormatVersion, m.maxPersonalSampleVersion
 	command := &ledgerpb.Migration{Generation: view.Control.Generation, Tasks: []*ledgerpb.MigratedTask{task}}
 	return ledger.SplitCommand([]byte(commandID), format4pb.Encode(command), 8)

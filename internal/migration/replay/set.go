@@ -108,7 +108,10 @@ func (s *Set) addTask(store kv.Store, task *format4pb.NamedTask) error {
 	case 1+len(s.list.Tasks) >= maxTaskCount:
 		return newRejection("the cluster has its limit of %d tasks, the default task included; delete one first", maxTaskCount)
 	}
-	s.replaceList(store, &format4pb.TaskList{Tasks: append(slices.Clone(s.list.Tasks), task), LastNumber: task.Number, MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes})
+	s.replaceList(store, &format4pb.TaskList{
+		Tasks: append(slices.Clone(s.list.Tasks), task), LastNumber: task.Number,
+		MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes,
+	})
 	s.named[task.Number] = New()
 	return s.named[task.Number].ApplyVoters(GetKeyPrefix(task.Number).WrapStore(store), view.Control.Voters)
 }
@@ -121,8 +124,12 @@ func (s *Set) deleteTask(store kv.Store, deletion *format4pb.DeleteTask) error {
 	if deletion.OnlyIfEmpty && deleted.view.HasTask() {
 		return newRejection("task %d is not empty", deletion.Number)
 	}
-	remaining := slices.DeleteFunc(slices.Clone(s.list.Tasks), func(task *format4pb.NamedTask) bool { return task.Number == deletion.Number })
-	list := &format4pb.TaskList{Tasks: remaining, LastNumber: s.list.LastNumber, MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes}
+	remaining := slices.DeleteFunc(slices.Clone(s.list.Tasks), func(task *format4pb.NamedTask) bool {
+		return task.Number == deletion.Number
+	})
+	list := &format4pb.TaskList{
+		Tasks: remaining, LastNumber: s.list.LastNumber, MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes,
+	}
 	if deleted.view.isFormatActive(format4) {
 		list.MaxDeletedCounter = max(list.MaxDeletedCounter, deleted.view.Catalog.GetVersion(), deleted.view.Catalog.GetNextSeedId())
 		if deleted.view.isPrivate() {

@@ -28,5 +28,7 @@ func addSpentTime(list *format4pb.TaskList, deleted *View) []*format4pb.SpentTim
 	task := deleted.Control.Task
 	milliseconds := max(getSpentMilliseconds(list, task), (deleted.getOpenWindow()-1)*task.Windows.DurationMilliseconds)
 	others := slices.DeleteFunc(slices.Clone(list.SpentTimes), func(spent *format4pb.SpentTime) bool { return isSpentBy(spent, task) })
-	return append(others[max(0, len(others)+1-maxSpentTimeCount):], &format4pb.SpentTime{Name: task.Name, DefinitionId: task.DefinitionId, Milliseconds: milliseconds})
+	return append(others[max(0, len(others)+1-maxSpentTimeCount):], &format4pb.SpentTime{
+		Name: task.Name, DefinitionId: task.DefinitionId, Milliseconds: milliseconds,
+	})
 }

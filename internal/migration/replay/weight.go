@@ -60,7 +60,8 @@ func removeActivity(counters *format4pb.Counters, lastIndex uint64) {
 
 // advanceActivity ends the activity period if it is over.
 func advanceActivity(c *format4pb.Counters, taskTimeMilliseconds uint64) {
-	if taskTimeMilliseconds < c.PeriodStartMilliseconds+activityPeriodMilliseconds || c.AcceptedUpdateCount-c.LastIdleIndex < c.IdleClientCount {
+	if taskTimeMilliseconds < c.PeriodStartMilliseconds+activityPeriodMilliseconds ||
+		c.AcceptedUpdateCount-c.LastIdleIndex < c.IdleClientCount {
 		return
 	}
 	c.DepartedClientCount, c.LastDepartedIndex = c.DepartedClientCount+c.IdleClientCount, c.LastIdleIndex

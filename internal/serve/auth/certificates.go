@@ -80,7 +80,8 @@ func (c *Certificates) verifyPeerCertificate(certificate *tls.Certificate) (expi
 	// A node both accepts and dials. Verify would accept any one usage of a list, so each is checked alone.
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		chains, err := certificate.Leaf.Verify(x509.VerifyOptions{
-			DNSName: transport.FormatServerName(c.nodeID), Roots: c.authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage},
+			DNSName: transport.FormatServerName(c.nodeID), Roots: c.authorities,
+			Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage},
 		})
 		if err != nil {
 			return time.Time{}, err

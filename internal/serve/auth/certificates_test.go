@@ -88,7 +88,9 @@ func TestReloadServesOnlyAValidCertificate(t *testing.T) {
 func TestPeerCertificateNeedsBothKeyUsages(t *testing.T) {
 	authority, writePair := createAuthorityFiles(t)
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		pair := require.Value(generateKeyPair(&x509.Certificate{DNSNames: []string{"node-1.acfl"}, ExtKeyUsage: []x509.ExtKeyUsage{usage}}, time.Hour, authority))
+		pair := require.Value(generateKeyPair(&x509.Certificate{
+			DNSNames: []string{"node-1.acfl"}, ExtKeyUsage: []x509.ExtKeyUsage{usage},
+		}, time.Hour, authority))
 		if _, err := LoadCertificates(writePair(pair), 1); err == nil || !strings.Contains(err.Error(), "key usage") {
 			t.Errorf("a certificate with only the usage %v gave the error %v", usage, err)
 		}
@@ -109,7 +111,10 @@ func TestSessionsResumeOnNodesThatShareASecret(t *testing.T) {
 		{"another secret", tls.VersionTLS13, [][]byte{{2}}, false},
 		{"TLS 1.2", tls.VersionTLS12, [][]byte{{1}}, false},
 	} {
-		client := &tls.Config{ServerName: "127.0.0.1", RootCAs: first.authorities, MaxVersion: test.version, ClientSessionCache: tls.NewLRUClientSessionCache(1)}
+		client := &tls.Config{
+			ServerName: "127.0.0.1", RootCAs: first.authorities, MaxVersion: test.version,
+			ClientSessionCache: tls.NewLRUClientSessionCache(1),
+		}
 		require.Value(runHandshake(client, first.NewHTTPConfig([][]byte{{1}})))
 		if state := require.Value(runHandshake(client, second.NewHTTPConfig(test.secrets))); state.DidResume != test.expected {
 			t.Errorf("%s: resumed = %t", test.name, state.DidResume)

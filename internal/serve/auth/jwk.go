@@ -26,7 +26,9 @@ func parseJWKFields(members map[string]any) keyFields {
 	hasSupportedAlgorithm := keyType != "OKP/ED448" &&
 		slices.Contains([]string{"ES256", "RS256", "EdDSA", ed25519Algorithm}, getMember("alg"))
 	hasSupportedType := slices.Contains([]string{"EC/P256", "RSA/", "OKP/ED25519"}, keyType)
-	return keyFields{hasUnsupportedType: !isTypeMissing && !hasSupportedAlgorithm && !hasSupportedType, value: getMember("n") + getMember("x")}
+	return keyFields{
+		hasUnsupportedType: !isTypeMissing && !hasSupportedAlgorithm && !hasSupportedType, value: getMember("n") + getMember("x"),
+	}
 }
 
 func parseJWK(encoded []byte) (keyID string, key clientKey, err error) {

@@ -35,7 +35,9 @@ func encodeJWKS(keys ...jose.JSONWebKey) string {
 
 func TestJWKSVerifiesEachKeyType(t *testing.T) {
 	settings, pemSigner, _ := createSettings(t)
-	for _, key := range []crypto.Signer{require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), require.Value(rsa.GenerateKey(rand.Reader, 2048)), pemSigner.key} {
+	for _, key := range []crypto.Signer{
+		require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), require.Value(rsa.GenerateKey(rand.Reader, 2048)), pemSigner.key,
+	} {
 		writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, "jwks.json"), encodeJWKS(
 			jose.JSONWebKey{Key: key.Public(), KeyID: "a/b+c=", Use: "sig"},
 			jose.JSONWebKey{Key: key.Public(), KeyID: "encryption", Use: "enc"},
@@ -85,13 +87,15 @@ func TestInvalidJWKSNamesItsCause(t *testing.T) {
 func TestAppleDoubleFileIsIgnored(t *testing.T) {
 	settings, signer, _ := createSettings(t)
 	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, "._"+signer.KeyID+".pem"), "\x00\x05\x16\x07")
-	requireIdentity(t, require.Value(NewVerifier(settings, discardLogger)), require.Value(signer.IssueToken("alice", time.Hour)), aliceIdentity)
+	requireIdentity(t, require.Value(NewVerifier(settings, discardLogger)),
+		require.Value(signer.IssueToken("alice", time.Hour)), aliceIdentity)
 }
 
 func TestSkippedKeyIsLoggedAtEachLoad(t *testing.T) {
 	settings, signer, _ := createSettings(t)
 	valid := require.Value(jose.JSONWebKey{Key: signer.key.Public(), KeyID: "valid"}.MarshalJSON())
-	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, "keys.jwks"), fmt.Sprintf(`{"keys": [%s, {"kty": "RSA", "kid": "truncated", "e": "AQAB"}]}`, valid))
+	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, "keys.jwks"),
+		fmt.Sprintf(`{"keys": [%s, {"kty": "RSA", "kid": "truncated", "e": "AQAB"}]}`, valid))
 	var log bytes.Buffer
 	require.NoError(t, require.Value(NewVerifier(settings, slog.New(slog.NewTextHandler(&log, nil)))).Reload())
 	if text := log.String(); strings.Count(text, "level=WARN") != 2 || strings.Count(text, "keys.jwks index=1 kid=truncated reason=") != 2 {
@@ -120,7 +124,8 @@ func TestProviderKeyFormatsVerifyTokens(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			settings, _, _ := createSettings(t)
 			writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, file.name), file.content)
-			requireIdentity(t, require.Value(NewVerifier(settings, discardLogger)), require.Value(signer.IssueToken("alice", time.Hour)), aliceIdentity)
+			requireIdentity(t, require.Value(NewVerifier(settings, discardLogger)),
+				require.Value(signer.IssueToken("alice", time.Hour)), aliceIdentity)
 		})
 	}
 }
@@ -128,7 +133,9 @@ func TestProviderKeyFormatsVerifyTokens(t *testing.T) {
 func TestPrivateKeyInPEMTextIsRefused(t *testing.T) {
 	signer := require.Value(GenerateSigner())
 	public, private := signer.EncodePublicKey(), require.Value(signer.EncodePrivateKey())
-	for name, content := range map[string]string{"a.pem": string(private), "a.json": fmt.Sprintf(`{"a": %q, "private_key": %q}`, public, private)} {
+	for name, content := range map[string]string{
+		"a.pem": string(private), "a.json": fmt.Sprintf(`{"a": %q, "private_key": %q}`, public, private),
+	} {
 		settings, _, _ := createSettings(t)
 		writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, name), content)
 		_, err := NewVerifier(settings, discardLogger)

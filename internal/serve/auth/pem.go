@@ -97,7 +97,10 @@ func parsePEMKeyFields(block *pem.Block) keyFields {
 	if _, err := asn1.Unmarshal(key.Algorithm.Parameters.FullBytes, &curve); err == nil {
 		identifier += "/" + curve.String()
 	}
-	return keyFields{hasUnsupportedType: identifier != rsaIdentifier && identifier != ecdsaP256Identifier && identifier != ed25519Identifier, value: string(key.Value.Bytes)}
+	return keyFields{
+		hasUnsupportedType: identifier != rsaIdentifier && identifier != ecdsaP256Identifier &&
+			identifier != ed25519Identifier, value: string(key.Value.Bytes),
+	}
 }
 
 func encodePrivateKey(key crypto.Signer) ([]byte, error) {

@@ -74,8 +74,11 @@ func TestInvalidFileKeepsItsWholePreviousContent(t *testing.T) {
 }
 
 func TestKeySetWithOnlyAnEncryptionKeyRevokesItsSigningKey(t *testing.T) {
-	parsableKey := require.Value(jose.JSONWebKey{Key: require.Value(GenerateSigner()).key.Public(), KeyID: "encryption", Use: "enc"}.MarshalJSON())
-	for _, encryptionKey := range []string{string(parsableKey), strings.Replace(string(parsableKey), "Ed25519", "X25519", 1), `{"kty": "AKP", "alg": "ML-DSA-44"}`} {
+	parsableKey := require.Value(
+		jose.JSONWebKey{Key: require.Value(GenerateSigner()).key.Public(), KeyID: "encryption", Use: "enc"}.MarshalJSON())
+	for _, encryptionKey := range []string{
+		string(parsableKey), strings.Replace(string(parsableKey), "Ed25519", "X25519", 1), `{"kty": "AKP", "alg": "ML-DSA-44"}`,
+	} {
 		settings, _, _ := createSettings(t)
 		signer, setPath := require.Value(GenerateSigner()), filepath.Join(settings.ClientKeysDirectory, "keys.jwks")
 		writeEditedFile(t, setPath, encodeJWKS(jose.JSONWebKey{Key: signer.key.Public(), KeyID: signer.KeyID}))
@@ -128,7 +131,8 @@ func TestPEMFileOfUnknownAlgorithmRevokesItsKey(t *testing.T) {
 		encodePEM(pemCertificate, bytes.Replace(createNegativeSerialCertificate(other.key), []byte(p256Identifier), []byte(unknownIdentifier), 1)),
 	} {
 		requireReloadResult(t, signer, signer.KeyID+".pem", string(signer.EncodePublicKey()), string(text), Identity{})
-		requireReloadResult(t, signer, "keys.json", fmt.Sprintf("{%q: %q}", signer.KeyID, signer.EncodePublicKey()), fmt.Sprintf(`{"other": %q}`, text), Identity{})
+		requireReloadResult(t, signer, "keys.json", fmt.Sprintf("{%q: %q}", signer.KeyID, signer.EncodePublicKey()),
+			fmt.Sprintf(`{"other": %q}`, text), Identity{})
 	}
 }
 
@@ -141,14 +145,16 @@ func TestDamagedCopyOfKeyKeepsIt(t *testing.T) {
 	for index := range signer.publicDER {
 		damaged := bytes.Clone(signer.publicDER)
 		damaged[index] ^= 0x10
-		requireReloadResult(t, signer, signer.KeyID+".pem", string(signer.EncodePublicKey()), string(encodePEM(pemPublicKey, damaged)), aliceIdentity)
+		requireReloadResult(t, signer, signer.KeyID+".pem", string(signer.EncodePublicKey()),
+			string(encodePEM(pemPublicKey, damaged)), aliceIdentity)
 	}
 }
 
 func TestMalformedPKCS1FileKeepsItsKey(t *testing.T) {
 	settings, signer, _ := createSettings(t)
 	verifier := require.Value(NewVerifier(settings, discardLogger))
-	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, signer.KeyID+".pem"), "-----BEGIN RSA PUBLIC KEY-----\nAAAA\n-----END RSA PUBLIC KEY-----\n")
+	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, signer.KeyID+".pem"),
+		"-----BEGIN RSA PUBLIC KEY-----\nAAAA\n-----END RSA PUBLIC KEY-----\n")
 	require.ErrorContains(t, verifier.Reload(), "no usable key")
 	requireIdentity(t, verifier, require.Value(signer.IssueToken("alice", time.Hour)), aliceIdentity)
 }
@@ -161,7 +167,8 @@ func TestConflictingFileKeepsNoRemovedKeyOfAnother(t *testing.T) {
 	verifier := require.Value(NewVerifier(settings, discardLogger))
 
 	writeEditedFile(t, setPath, encodeJWKS(keptKey))
-	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, "a.jwks"), encodeJWKS(jose.JSONWebKey{Key: require.Value(GenerateSigner()).key.Public(), KeyID: kept.KeyID}))
+	writeEditedFile(t, filepath.Join(settings.ClientKeysDirectory, "a.jwks"),
+		encodeJWKS(jose.JSONWebKey{Key: require.Value(GenerateSigner()).key.Public(), KeyID: kept.KeyID}))
 	require.ErrorContains(t, verifier.Reload(), "a.jwks")
 	requireIdentity(t, verifier, require.Value(kept.IssueToken("alice", time.Hour)), aliceIdentity)
 	requireIdentity(t, verifier, require.Value(removed.IssueToken("alice", time.Hour)), Identity{})

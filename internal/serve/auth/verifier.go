@@ -44,8 +44,10 @@ func (r Role) IsOperator() bool { return r == RoleAdmin || r == RoleViewer || r 
 
 // ValidateClientID returns an *api.Problem unless clientID is a valid client ID.
 func ValidateClientID(clientID string) error {
-	if clientID == "" || len(clientID) > api.MaxClientIDLength || !utf8.ValidString(clientID) || strings.ContainsFunc(clientID, unicode.IsControl) {
-		return api.NewProblem(api.CodeInvalidRequest, "client_id must be 1 to %d bytes of UTF-8 without control characters", api.MaxClientIDLength)
+	if clientID == "" || len(clientID) > api.MaxClientIDLength ||
+		!utf8.ValidString(clientID) || strings.ContainsFunc(clientID, unicode.IsControl) {
+		return api.NewProblem(api.CodeInvalidRequest,
+			"client_id must be 1 to %d bytes of UTF-8 without control characters", api.MaxClientIDLength)
 	}
 	if clientID == "." || clientID == ".." {
 		return api.NewProblem(api.CodeInvalidRequest, "client_id must not be %q, a path segment that URL resolution removes", clientID)
@@ -108,7 +110,8 @@ func (v *Verifier) loadFiles() (removalErr, err error) {
 	keyFiles, removalErr, filesErr := loadKeyFiles(v.settings.ClientKeysDirectory, previous.keyFiles, v.logger)
 	clientKeys, conflictErr := keyFiles.mergeKeys(previous.clientKeys)
 	if len(clientKeys) == 0 {
-		v.logger.Warn("no KID.pem, *.jwks or *.json file has a client key; every client token is refused", "directory", v.settings.ClientKeysDirectory)
+		v.logger.Warn("no KID.pem, *.jwks or *.json file has a client key; every client token is refused",
+			"directory", v.settings.ClientKeysDirectory)
 	}
 	keysErr := errors.Join(filesErr, conflictErr)
 	if keysErr != nil {

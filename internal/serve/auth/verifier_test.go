@@ -33,7 +33,10 @@ func installKey(t *testing.T, settings config.Auth, signer *Signer) {
 func createSettings(t *testing.T) (settings config.Auth, signer *Signer, adminToken string) {
 	directory := t.TempDir()
 	adminToken, line := GenerateOperatorToken(RoleAdmin)
-	settings = config.Auth{ClientKeysDirectory: directory, OperatorTokensFile: writeEditedFile(t, filepath.Join(t.TempDir(), "tokens"), "# comment\n\n"+line+"\n")}
+	settings = config.Auth{
+		ClientKeysDirectory: directory, OperatorTokensFile: writeEditedFile(t,
+			filepath.Join(t.TempDir(), "tokens"), "# comment\n\n"+line+"\n"),
+	}
 	signer = require.Value(GenerateSigner())
 	installKey(t, settings, signer)
 	return settings, signer, adminToken
@@ -54,7 +57,8 @@ var aliceIdentity = Identity{Role: RoleClient, ClientID: "alice"}
 func TestEachKeyTypeVerifies(t *testing.T) {
 	settings, _, adminToken := createSettings(t)
 	for _, key := range []crypto.Signer{require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), require.Value(rsa.GenerateKey(rand.Reader, 2048)), require.Value(GenerateSigner()).key} {
-		signer := require.Value(LoadSigner(writeEditedFile(t, filepath.Join(t.TempDir(), "key"), string(require.Value(encodePrivateKey(key))))))
+		signer := require.Value(LoadSigner(writeEditedFile(t,
+			filepath.Join(t.TempDir(), "key"), string(require.Value(encodePrivateKey(key))))))
 		installKey(t, settings, signer)
 		verifier := require.Value(NewVerifier(settings, discardLogger))
 		requireIdentity(t, verifier, require.Value(signer.IssueToken("alice", time.Hour)), aliceIdentity)
@@ -124,7 +128,9 @@ func TestIssuerAliasIsAccepted(t *testing.T) {
 	settings, signer, _ := createSettings(t)
 	settings.Issuer, settings.IssuerAliases = "https://accounts.google.com", []string{"accounts.google.com", ""}
 	verifier := require.Value(NewVerifier(settings, discardLogger))
-	for issuer, expected := range map[string]Identity{settings.Issuer: aliceIdentity, "accounts.google.com": aliceIdentity, "google.com": {}, "": {}} {
+	for issuer, expected := range map[string]Identity{
+		settings.Issuer: aliceIdentity, "accounts.google.com": aliceIdentity, "google.com": {}, "": {},
+	} {
 		signer.Issuer = issuer
 		requireIdentity(t, verifier, require.Value(signer.IssueToken("alice", time.Hour)), expected)
 	}

@@ -83,7 +83,8 @@ func (c Config) Validate() error {
 
 func (c Config) validatePeer(v *validator) {
 	v.requireAddress("peer.listen_address", c.Peer.ListenAddress, c.TLS.IsEnabled())
-	v.requireCondition(c.Peer.ElectionTimeout.Duration >= transport.DefaultElectionTimeout && c.Peer.ElectionTimeout.Duration <= maxElectionTimeout,
+	v.requireCondition(c.Peer.ElectionTimeout.Duration >= transport.DefaultElectionTimeout &&
+		c.Peer.ElectionTimeout.Duration <= maxElectionTimeout,
 		"peer.election_timeout", `must be a duration with a unit, from %q to %q`, transport.DefaultElectionTimeout, maxElectionTimeout)
 	nodeIDs, addresses := map[uint64]bool{}, map[string]bool{}
 	for index, member := range c.Peer.Members {

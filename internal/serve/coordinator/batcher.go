@@ -79,7 +79,9 @@ func (c *Coordinator) proposeBatch(ctx context.Context, batch []*pendingAccept) 
 	for index, pending := range batch {
 		accepts[index] = pending.accept
 	}
-	result, err := c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AcceptBatch{AcceptBatch: &ledgerpb.AcceptBatch{Accepts: accepts}}})
+	result, err := c.Ledger.Propose(ctx, &ledgerpb.Command{
+		Kind: &ledgerpb.Command_AcceptBatch{AcceptBatch: &ledgerpb.AcceptBatch{Accepts: accepts}},
+	})
 	for index, pending := range batch {
 		if pending.err = err; err == nil {
 			pending.verdict = result.Verdicts[index]

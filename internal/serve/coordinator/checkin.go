@@ -58,7 +58,8 @@ func (c *Coordinator) answerCheckIn(
 		return api.CheckInReply{}, err
 	}
 	if request.TaskID != state.Task.ID {
-		return api.CheckInReply{}, api.NewProblem(api.CodeTaskMismatch, "%s is %q, but the cluster trains task %q", api.HeaderTask, request.TaskID, state.Task.ID)
+		return api.CheckInReply{}, api.NewProblem(api.CodeTaskMismatch,
+			"%s is %q, but the cluster trains task %q", api.HeaderTask, request.TaskID, state.Task.ID)
 	}
 	client, err := state.View.ReadClient(c.Ledger.Replica, computeClientKey(request.ClientID))
 	if err != nil {

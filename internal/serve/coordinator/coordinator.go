@@ -92,14 +92,18 @@ type Coordinator struct {
 
 // New returns a coordinator. The caller runs Run.
 func New(options Options) *Coordinator {
-	coordinator := &Coordinator{Options: options, collectorSlot: make(chan struct{}, 1), acceptQueue: make(chan *pendingAccept, maxAcceptBatchLength)}
+	coordinator := &Coordinator{
+		Options: options, collectorSlot: make(chan struct{}, 1), acceptQueue: make(chan *pendingAccept, maxAcceptBatchLength),
+	}
 	coordinator.queue = newRequestQueue()
 	coordinator.quorum.Store(new(context.Background()))
 	coordinator.quotaRefusals = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
-		Name: "acfl_quota_refusals_total", Help: "Check-ins and uploads that this node refused or deferred because the task exceeded its quota.",
+		Name: "acfl_quota_refusals_total",
+		Help: "Check-ins and uploads that this node refused or deferred because the task exceeded its quota.",
 	})
 	coordinator.deployments = promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
-		Name: "acfl_deployments_total", Help: "Check-ins with a signature, by the model that they returned: the group's own, a substitute or the initial one.",
+		Name: "acfl_deployments_total",
+		Help: "Check-ins with a signature, by the model that they returned: the group's own, a substitute or the initial one.",
 	}, []string{"source"})
 	coordinator.startTime = time.Now()
 	coordinator.deferrals = promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
@@ -158,7 +162,8 @@ func (c *Coordinator) readTaskView(ctx context.Context) (*ledger.View, error) {
 
 // NewTaskNotFoundProblem returns the refusal of a request for a task that does not exist, or has no model yet.
 func NewTaskNotFoundProblem(name string) error {
-	return api.NewProblem(api.CodeTaskNotFound, "the cluster has no task %q; create it with PUT %s/v1/task", name, api.FormatTaskURL("", name))
+	return api.NewProblem(api.CodeTaskNotFound,
+		"the cluster has no task %q; create it with PUT %s/v1/task", name, api.FormatTaskURL("", name))
 }
 
 // readState returns a catalog that is at least as new as any that a node served before the call (P3).

@@ -21,7 +21,8 @@ func (c *Coordinator) findDiscardedBlobs(ctx context.Context, view *ledger.View,
 			`the last copy: %v; start each, or remove it with "acfl member remove --lost"`, err))
 	}
 	if len(digests) == 0 && epoch < nextEpoch {
-		return nil, api.NewProblem(api.CodeOperationRejected, "epoch %d is not stalled by unrecoverable updates, and no blob is lost", epoch)
+		return nil, api.NewProblem(api.CodeOperationRejected,
+			"epoch %d is not stalled by unrecoverable updates, and no blob is lost", epoch)
 	}
 	return digests, nil
 }

@@ -29,7 +29,9 @@ func (c *Coordinator) newApplicant(state *catalog.State, request api.CheckInRequ
 }
 
 // buildEvaluationRequest names the models of assignment.
-func (c *Coordinator) buildEvaluationRequest(state *catalog.State, assignment engine.Assignment, clientID string, formatURL func(engine.Vector) string) (request api.EvaluationRequest, err error) {
+func (c *Coordinator) buildEvaluationRequest(
+	state *catalog.State, assignment engine.Assignment, clientID string, formatURL func(engine.Vector) string,
+) (request api.EvaluationRequest, err error) {
 	if assignment.TrainingModel != nil {
 		request.TrainingURL = formatURL(assignment.TrainingModel)
 	}
@@ -37,7 +39,8 @@ func (c *Coordinator) buildEvaluationRequest(state *catalog.State, assignment en
 		request.URLs = append(request.URLs, formatURL(model))
 	}
 	if assignment.Request != nil {
-		request.Ticket, err = c.TicketKeys.SignEvaluation(ticket.Evaluation{Request: *assignment.Request, IssueTimeUnixSeconds: c.Now().Unix()}, state.Task.ID, clientID)
+		request.Ticket, err = c.TicketKeys.SignEvaluation(
+			ticket.Evaluation{Request: *assignment.Request, IssueTimeUnixSeconds: c.Now().Unix()}, state.Task.ID, clientID)
 	}
 	return request, err
 }
@@ -66,7 +69,8 @@ func (c *Coordinator) ReportEvaluation(ctx context.Context, clientID string, rep
 	}
 	record := &ledgerpb.Report{
 		Group: evaluation.Group, Trial: evaluation.Trial, RunnerUp: evaluation.RunnerUp,
-		IncludesHead: evaluation.IncludesHead, Foreign: evaluation.IsForeign, TaskTime: evaluation.TaskTime, ServedLoss: convertLoss(report.ServedLoss),
+		IncludesHead: evaluation.IncludesHead, Foreign: evaluation.IsForeign,
+		TaskTime: evaluation.TaskTime, ServedLoss: convertLoss(report.ServedLoss),
 	}
 	for _, loss := range report.Losses {
 		record.Losses = append(record.Losses, convertLoss(loss))

@@ -15,7 +15,8 @@ const maxFlushAdvance = 365 * 24 * time.Hour
 // Flush returns once every update accepted before the call is published.
 func (c *Coordinator) Flush(ctx context.Context, request api.FlushRequest) (api.FlushReply, error) {
 	if request.AdvanceSeconds < 0 || request.AdvanceSeconds > maxFlushAdvance.Seconds() {
-		return api.FlushReply{}, api.NewProblem(api.CodeInvalidRequest, "advance_s is %g, expected 0 to %.0f", request.AdvanceSeconds, maxFlushAdvance.Seconds())
+		return api.FlushReply{}, api.NewProblem(api.CodeInvalidRequest,
+			"advance_s is %g, expected 0 to %.0f", request.AdvanceSeconds, maxFlushAdvance.Seconds())
 	}
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
 	defer cancel()
@@ -48,7 +49,9 @@ func (c *Coordinator) flushEpoch(ctx context.Context, elapsed time.Duration) (*l
 		}
 		window, sumCount := state.GetWindow(state.TaskTime), state.CountUnreleasedSums()
 		if window == lastWindow && sumCount >= lastSumCount && sumCount > 0 {
-			return nil, api.NewProblem(api.CodeUnavailable, "advance_s %g would end window %d, but the release of the previous window is deferred in %d groups", elapsed.Seconds(), window, sumCount)
+			return nil, api.NewProblem(api.CodeUnavailable,
+				"advance_s %g would end window %d, but the release of the previous window is deferred in %d groups",
+				elapsed.Seconds(), window, sumCount)
 		}
 		lastWindow, lastSumCount = window, sumCount
 	}

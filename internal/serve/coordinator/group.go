@@ -67,7 +67,8 @@ func convertSamples(records []*ledgerpb.GroupSample) []api.GroupSample {
 	samples := make([]api.GroupSample, len(records))
 	for index, record := range records {
 		samples[index] = api.GroupSample{
-			Version: record.Version, Time: time.UnixMilli(record.UnixMilliseconds).UTC(), TaskTimeSeconds: catalog.ConvertToSeconds(record.TaskTimeMilliseconds),
+			Version: record.Version, Time: time.UnixMilli(record.UnixMilliseconds).UTC(),
+			TaskTimeSeconds:    catalog.ConvertToSeconds(record.TaskTimeMilliseconds),
 			AppliedUpdateCount: record.AppliedUpdateCount, ReleaseCount: record.ReleaseCount, Support: record.Support,
 			ServedLoss: record.ServedLoss, LocalLoss: record.LocalLoss, WorseThanLocalShare: record.WorseThanLocalShare,
 		}

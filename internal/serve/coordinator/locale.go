@@ -20,7 +20,8 @@ func normalizeLocale(hint string) (string, error) {
 	tag, err := language.Parse(hint[:min(len(hint), api.MaxLocaleLength)])
 	// A well-formed subtag can be newer than the library's tables. Parse omits it.
 	if _, isWellFormed := errors.AsType[language.ValueError](err); err != nil && !isWellFormed || len(hint) > api.MaxLocaleLength {
-		return "", api.NewProblem(api.CodeInvalidRequest, "%s must be a language tag such as de-CH of at most %d bytes, got %.40q", api.HeaderLocale, api.MaxLocaleLength, hint)
+		return "", api.NewProblem(api.CodeInvalidRequest,
+			"%s must be a language tag such as de-CH of at most %d bytes, got %.40q", api.HeaderLocale, api.MaxLocaleLength, hint)
 	}
 	base, script, region := tag.Raw()
 	if base == (language.Base{}) {

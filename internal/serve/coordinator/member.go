@@ -33,7 +33,9 @@ func (c *Coordinator) RemoveMember(ctx context.Context, nodeID uint64) error {
 	}
 	return c.changeMembers(ctx, func(ctx context.Context) error {
 		err := c.Ledger.Replica.RemoveMember(ctx, nodeID)
-		isMember := slices.ContainsFunc(c.Ledger.Replica.GetStatus().Members, func(member consensus.Member) bool { return member.NodeID == nodeID })
+		isMember := slices.ContainsFunc(c.Ledger.Replica.GetStatus().Members, func(member consensus.Member) bool {
+			return member.NodeID == nodeID
+		})
 		if errors.Is(err, consensus.ErrRejected) && !isMember {
 			return cmp.Or(c.CompleteRemoval(ctx), err)
 		}

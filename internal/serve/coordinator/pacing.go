@@ -38,9 +38,10 @@ func (c *Coordinator) getStage(request api.CheckInRequest) pacing.Stage {
 // newPacingClient sets the fields that follow from the ledger.
 func newPacingClient(view *ledger.View, clientID string, record *ledgerpb.Client) pacing.Client {
 	client := pacing.Client{
-		IsNew:              record.Index == 0,
-		SecondsSinceUpdate: max(catalog.ConvertToSeconds(view.GetSealedTaskTime())-catalog.ConvertToSeconds(record.TaskTimeMilliseconds), 0),
-		Balance:            float64(view.ComputeBalance(record)) / grouping.BalanceOne,
+		IsNew: record.Index == 0,
+		SecondsSinceUpdate: max(
+			catalog.ConvertToSeconds(view.GetSealedTaskTime())-catalog.ConvertToSeconds(record.TaskTimeMilliseconds), 0),
+		Balance: float64(view.ComputeBalance(record)) / grouping.BalanceOne,
 	}
 	if view.IsWindowExhausted(record) {
 		client.WindowSeconds = float64(computeNextUploadSeconds(view, clientID))
@@ -91,7 +92,9 @@ func (c *Coordinator) getCapacity(state *catalog.State) pacing.Capacity {
 	if c.Ledger.GetPublicationDelay() > capacity.StallTimeout {
 		combined.Pressure = 1
 	} else if quota := state.Settings.Quota.MaxUpdatesPerSecond; quota > 0 && quota < limit.UpdatesPerSecond {
-		combined = pacing.Capacity{UpdatesPerSecond: quota, Pressure: max(limit.Pressure, c.Capacity.GetQuotaPressure()), Reason: api.DeferralQuota}
+		combined = pacing.Capacity{
+			UpdatesPerSecond: quota, Pressure: max(limit.Pressure, c.Capacity.GetQuotaPressure()), Reason: api.DeferralQuota,
+		}
 	}
 	return combined
 }

@@ -19,7 +19,8 @@ func computeNextUploadSeconds(view *ledger.View, clientID string) uint64 {
 
 func newWindowProblem(view *ledger.View, clientID string) error {
 	seconds := computeNextUploadSeconds(view, clientID)
-	problem := api.NewProblem(api.CodeWindowExhausted, "this client's privacy budget allows no further update in the current window; run the next round in %d s", seconds)
+	problem := api.NewProblem(api.CodeWindowExhausted,
+		"this client's privacy budget allows no further update in the current window; run the next round in %d s", seconds)
 	problem.NextUploadSeconds = seconds
 	return problem
 }
@@ -30,7 +31,8 @@ func checkPrivateBase(state *catalog.State, base ticket.Ticket) error {
 	case state.Privacy == nil:
 		return nil
 	case state.GetWindow(state.TaskTime) > state.View.GetFormerWindow(base.Version, base.TaskTimeMilliseconds)+1:
-		return api.NewProblem(api.CodeTicketExpired, "a private task accepts only tickets of the current and the previous window; check in again now")
+		return api.NewProblem(api.CodeTicketExpired,
+			"a private task accepts only tickets of the current and the previous window; check in again now")
 	case state.Pool.IsModelDiscarded(base.Group, base.Version):
 		return api.NewProblem(api.CodeTicketExpired, "a rollback discarded the ticket's model; check in again now")
 	case state.View.IsVersionDiscarded(base.Version):

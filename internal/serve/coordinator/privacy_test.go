@@ -13,7 +13,9 @@ import (
 func TestBudgetCountsTheWindowsOfARestoreBeforeItsCatalogIsDecoded(t *testing.T) {
 	mechanism := privacy.NewMechanism(api.PrivacyOptions{Epsilon: 8, WindowSeconds: 10})
 	view := &ledger.View{
-		Control: &ledgerpb.Control{Task: &ledgerpb.Task{Windows: &ledgerpb.Windows{DurationMilliseconds: 10_000, OffsetMilliseconds: 25_000}}},
+		Control: &ledgerpb.Control{
+			Task: &ledgerpb.Task{Windows: &ledgerpb.Windows{DurationMilliseconds: 10_000, OffsetMilliseconds: 25_000}},
+		},
 		Catalog: &ledgerpb.Catalog{TaskTimeMilliseconds: 6_000},
 	}
 	budget := describeBudget(*mechanism, view)

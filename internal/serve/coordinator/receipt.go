@@ -19,7 +19,8 @@ func (c *Coordinator) buildReply(verdict ledger.Verdict, request api.UploadReque
 	case ledger.Conflict:
 		return api.Receipt{}, api.NewProblem(api.CodeSequenceConflict, "sequence %d was accepted with another body", sequence)
 	case ledger.Superseded:
-		return api.Receipt{}, api.NewProblem(api.CodeSequenceSuperseded, "sequence %d is below the last accepted sequence, %d", sequence, verdict.Client.Sequence)
+		return api.Receipt{}, api.NewProblem(api.CodeSequenceSuperseded,
+			"sequence %d is below the last accepted sequence, %d", sequence, verdict.Client.Sequence)
 	case ledger.Blocked:
 		return api.Receipt{}, newBlockedProblem()
 	case ledger.WindowExhausted:

@@ -22,7 +22,8 @@ func (c *Coordinator) Restore(ctx context.Context, input io.Reader) (api.Event, 
 		return api.Event{}, err
 	}
 	if view.HasTask() {
-		return api.Event{}, api.NewProblem(api.CodeTaskConflict, "task %q exists with ID %s; a restore needs an unused task name, or replace", c.TaskName, view.Control.Task.Id)
+		return api.Event{}, api.NewProblem(api.CodeTaskConflict,
+			"task %q exists with ID %s; a restore needs an unused task name, or replace", c.TaskName, view.Control.Task.Id)
 	}
 	var sequence uint64
 	err = c.attemptCreation(ctx, view, func(attempt creationAttempt) (err error) {

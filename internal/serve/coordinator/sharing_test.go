@@ -40,7 +40,8 @@ func TestFloodIsQueuedOnlyWhileAnotherTaskIsActive(t *testing.T) {
 				}()
 			}
 			if synctest.Wait(); begunCount.Load() != expectedCount || c.requestLoad.Load() != requestCount {
-				t.Errorf("%d of %d requests execute, expected %d of %d", begunCount.Load(), c.requestLoad.Load(), expectedCount, requestCount)
+				t.Errorf("%d of %d requests execute, expected %d of %d",
+					begunCount.Load(), c.requestLoad.Load(), expectedCount, requestCount)
 			}
 			return &begunCount
 		}

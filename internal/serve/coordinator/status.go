@@ -52,7 +52,8 @@ func (c *Coordinator) GetStatus() api.Status {
 	status.Alarms = append(status.Alarms, c.listDiskAlarms()...)
 	if delay, isStalled := c.Epochs.CheckProgress(); isStalled {
 		status.StalledEpoch = view.Catalog.Version + 1
-		status.Alarms = append(status.Alarms, fmt.Sprintf("epoch %d is unpublished after %.0f s; the leader's log names the cause", status.StalledEpoch, delay.Seconds()))
+		status.Alarms = append(status.Alarms,
+			fmt.Sprintf("epoch %d is unpublished after %.0f s; the leader's log names the cause", status.StalledEpoch, delay.Seconds()))
 	}
 	status.Alarms = append(status.Alarms, c.listGroupAlarms()...)
 	return status
@@ -85,7 +86,9 @@ func (c *Coordinator) listGroupAlarms() (alarms []string) {
 		return nil
 	}
 	if ids := state.ListDeferredWindows(); len(ids) > 0 {
-		alarms = append(alarms, fmt.Sprintf("the window of groups %v is unreleased before epoch %d, so the next window cannot end; the logs name the cause", ids, state.GetVersion()+1))
+		alarms = append(alarms,
+			fmt.Sprintf("the window of groups %v is unreleased before epoch %d, so the next window cannot end; the logs name the cause",
+				ids, state.GetVersion()+1))
 	}
 	return alarms
 }

@@ -16,7 +16,9 @@ import (
 
 // CreateSuccessor is CreateTask for a task that inherits the groups, events and settings of predecessor.
 // It copies them, so the two tasks are independent afterwards. It does not inherit audit.
-func (c *Coordinator) CreateSuccessor(ctx context.Context, body []byte, predecessor *Coordinator, options ...api.CreateOption) (_ api.Task, isCreated bool, _ error) {
+func (c *Coordinator) CreateSuccessor(
+	ctx context.Context, body []byte, predecessor *Coordinator, options ...api.CreateOption,
+) (_ api.Task, isCreated bool, _ error) {
 	description, isCreated, err := c.ensureTask(ctx, body, options, func(ctx context.Context, attempt creationAttempt, definition *task.Task, body []byte, hasAudit bool) error {
 		return c.proposeSuccessor(ctx, attempt, definition, body, hasAudit, predecessor)
 	})
@@ -25,19 +27,23 @@ func (c *Coordinator) CreateSuccessor(ctx context.Context, body []byte, predeces
 	}
 	record := c.Ledger.GetView().Control.Task
 	if !isCreated && record.GetPredecessor() != predecessor.TaskName {
-		return api.Task{}, false, api.NewProblem(api.CodeTaskConflict, "task %q exists, and does not have the groups of task %q; use another task name", c.TaskName, predecessor.TaskName)
+		return api.Task{}, false, api.NewProblem(api.CodeTaskConflict,
+			"task %q exists, and does not have the groups of task %q; use another task name", c.TaskName, predecessor.TaskName)
 	}
 	return description, isCreated, markOutcomeUnknown(c.repeatErasures(ctx, predecessor, record.GetPredecessorVersion()))
 }
 
-func (c *Coordinator) proposeSuccessor(ctx context.Context, attempt creationAttempt, definition *task.Task, body []byte, hasAudit bool, predecessor *Coordinator) error {
+func (c *Coordinator) proposeSuccessor(
+	ctx context.Context, attempt creationAttempt, definition *task.Task, body []byte, hasAudit bool, predecessor *Coordinator,
+) error {
 	former, err := predecessor.readState(ctx)
 	if err != nil {
 		return err
 	}
 	// The inherited groups follow from exact client counts, which have no noise.
 	if former.Privacy != nil || definition.Privacy != nil {
-		return api.NewProblem(api.CodeOperationRejected, "a private task can neither inherit groups nor pass them on; create task %q without a predecessor", c.TaskName)
+		return api.NewProblem(api.CodeOperationRejected,
+			"a private task can neither inherit groups nor pass them on; create task %q without a predecessor", c.TaskName)
 	}
 	settings := former.Settings
 	// The clients' hyperparameters belong to a model.
@@ -73,7 +79,8 @@ func (c *Coordinator) proposeSuccessor(ctx context.Context, attempt creationAtte
 		create.Catalog.EventCount, create.Catalog.TaskTimeMilliseconds = former.View.Catalog.EventCount, former.View.Catalog.TaskTimeMilliseconds
 		for _, event := range append([]engine.Event{{Type: api.EventInherit, Evidence: evidence}}, events...) {
 			create.Events = append(create.Events, &ledgerpb.Event{
-				Type: string(event.Type), ByOperator: true, Group: event.Group, Successor: event.Successor, Evidence: event.Evidence, UnixMilliseconds: c.Now().UnixMilli(),
+				Type: string(event.Type), ByOperator: true, Group: event.Group, Successor: event.Successor,
+				Evidence: event.Evidence, UnixMilliseconds: c.Now().UnixMilli(),
 			})
 		}
 		return c.commitCreateTask(ctx, attempt, create, batch)

@@ -55,7 +55,9 @@ func (c *Coordinator) CreateTask(ctx context.Context, body []byte, options ...ap
 // taskProposer makes one attempt to create a task.
 type taskProposer func(ctx context.Context, attempt creationAttempt, definition *task.Task, body []byte, hasAudit bool) error
 
-func (c *Coordinator) ensureTask(ctx context.Context, body []byte, options []api.CreateOption, proposeTask taskProposer) (_ api.Task, isCreated bool, _ error) {
+func (c *Coordinator) ensureTask(
+	ctx context.Context, body []byte, options []api.CreateOption, proposeTask taskProposer,
+) (_ api.Task, isCreated bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout+time.Duration(len(body)/minReplicatedBytesPerSecond)*time.Second)
 	defer cancel()
 	definition, body, err := task.ParseNew(body)
@@ -70,15 +72,20 @@ func (c *Coordinator) ensureTask(ctx context.Context, body []byte, options []api
 		}
 		if existing := view.Control.Task; existing != nil {
 			if existingID := catalog.GetDefinitionID(existing); !definition.MatchesID(existingID) {
-				return api.Task{}, false, api.NewProblem(api.CodeTaskConflict, "task %q has the definition %s, and the body has %s; another model needs another task name", c.TaskName, existingID, definition.ID)
+				return api.Task{}, false, api.NewProblem(api.CodeTaskConflict,
+					"task %q has the definition %s, and the body has %s; another model needs another task name",
+					c.TaskName, existingID, definition.ID)
 			}
 			if settings, err := catalog.ReadSettings(view); err == nil && hasAudit && !settings.Audit {
-				return api.Task{}, false, api.NewProblem(api.CodeTaskConflict, "task %q exists without audit, which only a new task can have", c.TaskName)
+				return api.Task{}, false, api.NewProblem(api.CodeTaskConflict,
+					"task %q exists without audit, which only a new task can have", c.TaskName)
 			}
 			description, err := c.GetTask(ctx)
 			return description, false, err
 		}
-		err = c.attemptCreation(ctx, view, func(attempt creationAttempt) error { return proposeTask(ctx, attempt, definition, body, hasAudit) })
+		err = c.attemptCreation(ctx, view, func(attempt creationAttempt) error {
+			return proposeTask(ctx, attempt, definition, body, hasAudit)
+		})
 		if err == nil {
 			description, err := c.GetTask(ctx)
 			return description, true, markOutcomeUnknown(err)
@@ -119,13 +126,17 @@ func (c *Coordinator) proposeTask(ctx context.Context, attempt creationAttempt, 
 }
 
 // buildCreateTask returns the command that installs state, and its blobs.
-func (c *Coordinator) buildCreateTask(ctx context.Context, definition *task.Task, body []byte, settings catalog.Settings, state *engine.State) (*ledgerpb.CreateTask, *catalog.Batch, error) {
+func (c *Coordinator) buildCreateTask(
+	ctx context.Context, definition *task.Task, body []byte, settings catalog.Settings, state *engine.State,
+) (*ledgerpb.CreateTask, *catalog.Batch, error) {
 	encodedSettings, err := settings.Encode()
 	if err != nil {
 		return nil, nil, api.NewProblem(api.CodeInvalidSettings, "%v", err)
 	}
 	batch := &catalog.Batch{}
-	initial := &ledgerpb.Catalog{Version: state.Version, Settings: encodedSettings, SettingsVersion: state.Version, NextSeedId: state.NextSeedID}
+	initial := &ledgerpb.Catalog{
+		Version: state.Version, Settings: encodedSettings, SettingsVersion: state.Version, NextSeedId: state.NextSeedID,
+	}
 	for _, seed := range state.Pool.ListSeeds() {
 		record, err := batch.AddSeed(ctx, seed, state.Groups[seed.ID], nil)
 		if err != nil {
@@ -135,13 +146,18 @@ func (c *Coordinator) buildCreateTask(ctx context.Context, definition *task.Task
 	}
 	create := &ledgerpb.CreateTask{Task: batch.AddTask(definition.ID, body), Catalog: initial}
 	if definition.Privacy != nil {
-		create.Task.Windows = &ledgerpb.Windows{DurationMilliseconds: privacy.NewMechanism(*definition.Privacy).DurationMilliseconds, CountedUnixMilliseconds: c.Now().UnixMilli()}
+		create.Task.Windows = &ledgerpb.Windows{
+			DurationMilliseconds:    privacy.NewMechanism(*definition.Privacy).DurationMilliseconds,
+			CountedUnixMilliseconds: c.Now().UnixMilli(),
+		}
 	}
 	catalog.BindTask(create.Task, c.TaskName)
 	return create, batch, nil
 }
 
-func (c *Coordinator) commitCreateTask(ctx context.Context, attempt creationAttempt, create *ledgerpb.CreateTask, batch *catalog.Batch) error {
+func (c *Coordinator) commitCreateTask(
+	ctx context.Context, attempt creationAttempt, create *ledgerpb.CreateTask, batch *catalog.Batch,
+) error {
 	// A node that rejoins before the task exists does not fetch its blobs.
 	membershipIndex := c.Ledger.Replica.GetMembershipIndex()
 	create.Generation, create.Stamp = attempt.view.Control.Generation, attempt.retention.Stamp

@@ -69,8 +69,12 @@ func (c *Coordinator) validateUpload(ctx context.Context, request api.UploadRequ
 }
 
 // classifyUpload compares the request with its client's record, and then evaluates it, since a receipt precedes any refusal.
-func (c *Coordinator) classifyUpload(ctx context.Context, state *catalog.State, request api.UploadRequest, bodyDigest []byte) (_ *validatedUpload, err error) {
-	upload := &validatedUpload{update: &ledgerpb.Update{Client: computeClientKey(request.ClientID), BodyDigest: bodyDigest, Ingress: c.NodeID}}
+func (c *Coordinator) classifyUpload(
+	ctx context.Context, state *catalog.State, request api.UploadRequest, bodyDigest []byte,
+) (_ *validatedUpload, err error) {
+	upload := &validatedUpload{
+		update: &ledgerpb.Update{Client: computeClientKey(request.ClientID), BodyDigest: bodyDigest, Ingress: c.NodeID},
+	}
 	if upload.observation, err = c.Ledger.ObserveClient(upload.update.Client); err != nil {
 		return nil, err
 	}
@@ -194,7 +198,8 @@ func (c *Coordinator) checkValidatedVersion(ctx context.Context, view *ledger.Vi
 	case version >= minVersion:
 		return nil
 	case view.Catalog.Version < minVersion:
-		return api.NewProblem(api.CodeOverloaded, "task %q accepts no update until the rollback of epoch %d is published", c.TaskName, minVersion)
+		return api.NewProblem(api.CodeOverloaded,
+			"task %q accepts no update until the rollback of epoch %d is published", c.TaskName, minVersion)
 	}
 	_, err := c.Catalog.Load(ctx, view)
 	return cmp.Or(err, errValidationOutdated)

@@ -31,7 +31,8 @@ func (d *daemon) reloadCredentials() {
 	}
 	if err != nil {
 		d.reloadFailures.Inc()
-		d.Logger.Error("reload failed; the previous version of the named files stays in use, unless they are missing or have no entry", "error", err)
+		d.Logger.Error(
+			"reload failed; the previous version of the named files stays in use, unless they are missing or have no entry", "error", err)
 		return
 	}
 	d.Logger.Info("credentials reloaded")

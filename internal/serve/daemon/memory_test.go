@@ -19,7 +19,8 @@ func TestSoftMemoryLimitIsBelowAvailableMemory(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "")
 	SetSoftMemoryLimit(math.MaxInt64)
 	softBytes, availableBytes := uint64(debug.SetMemoryLimit(-1)), require.Value(readMemoryLimit())
-	require.True(t, availableBytes/2 < softBytes && softBytes < availableBytes, "the soft limit is %d bytes, expected most of %d", softBytes, availableBytes)
+	require.True(t, availableBytes/2 < softBytes && softBytes < availableBytes,
+		"the soft limit is %d bytes, expected most of %d", softBytes, availableBytes)
 
 	SetSoftMemoryLimit(int64(availableBytes / 2))
 	require.True(t, debug.SetMemoryLimit(-1) == int64(availableBytes/2)-uncountedBytes, "the soft limit is not the configured one")

@@ -49,7 +49,8 @@ func (c testCluster) openPage(nodeID uint64) page {
 
 // createTask also pauses the reviewer, which is event 1.
 func (c testCluster) createTask() {
-	_, err := c.admin.CreateTask(c.t.Context(), require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0, 0}}})))
+	_, err := c.admin.CreateTask(c.t.Context(),
+		require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0, 0}}})))
 	require.NoError(c.t, err)
 	c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
 }
@@ -67,7 +68,10 @@ func (c testCluster) publishUpdate(clientID string) uint64 {
 	defer cluster.Close()
 	device := require.Value(cluster.NewClient(clientID, client.ClientOptions{}))
 	signature := require.Value(cluster.ComputeSignature(client.Parameters{"w": {-1, -1}}))
-	update := client.Update{Signature: signature, Delta: client.Parameters{"w": {1, 1}}, ExampleCount: 1, ServedLoss: new(float32(2.5)), LocalLoss: new(float32(3))}
+	update := client.Update{
+		Signature: signature, Delta: client.Parameters{"w": {1, 1}}, ExampleCount: 1,
+		ServedLoss: new(float32(2.5)), LocalLoss: new(float32(3)),
+	}
 	receipt := require.Value(device.Upload(ctx, require.Value(device.CheckIn(ctx, signature)), update))
 	require.Value(c.admin.Flush(ctx, api.FlushRequest{}))
 	return receipt.Group
@@ -206,7 +210,9 @@ func testManyGroups(t *testing.T, executable string) {
 	for index := range uint64(eventCount - 2) {
 		renames.Go(func() error {
 			group := index%groupCount + 1
-			_, err := c.admin.Operate(t.Context(), api.Operation{Type: api.EventRename, Group: group, Name: fmt.Sprintf("Dialect %03d of a language with a long name", group)})
+			_, err := c.admin.Operate(t.Context(), api.Operation{
+				Type: api.EventRename, Group: group, Name: fmt.Sprintf("Dialect %03d of a language with a long name", group),
+			})
 			return err
 		})
 	}
@@ -224,7 +230,8 @@ func testManyGroups(t *testing.T, executable string) {
 	p.waitForCount("#events li", eventCount)
 	p.waitForTexts("#events li:last-child p, #older-events", "An operator set reviewer_paused to true.")
 
-	p.runActions(chromedp.SendKeys("#group-filter", "dialect 19"), chromedp.Click("[data-sort-key=id]"), chromedp.Click("[data-sort-key=id]"))
+	p.runActions(chromedp.SendKeys("#group-filter", "dialect 19"),
+		chromedp.Click("[data-sort-key=id]"), chromedp.Click("[data-sort-key=id]"))
 	p.waitForCount("#groups tr", 10)
 	for selector, expectedTitle := range map[string]string{
 		"#groups tr:first-child a":          "^Group 199 Dialect 199",

@@ -60,7 +60,8 @@ func (n *fakeNode) startServer(t *testing.T) string {
 		Name: "acfl_http_request_duration_seconds", Buckets: []float64{0.1, 0.2, 0.4},
 	}, []string{"route"}).WithLabelValues("upload")
 	n.uploadTiming.Observe(0.3) // Precedes the page's first reading, so no quantile may include it.
-	refusals := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{Name: "acfl_http_requests_total"}, []string{"route", "code"}).WithLabelValues("check_in", "503")
+	refusals := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{Name: "acfl_http_requests_total"},
+		[]string{"route", "code"}).WithLabelValues("check_in", "503")
 	metrics := promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 
 	mux := http.NewServeMux()
@@ -141,14 +142,18 @@ func TestPageShowsReleaseStatesAndLocales(t *testing.T) {
 	p.waitForTexts("#groups td:first-child", "3 paused", "4 de-CH", "9 held")
 	p.runActions(chromedp.Click("#alarms .error a"))
 	p.waitForMatch("#group-state", "de-CH 80% · it 15%$")
-	p.waitForTexts("#release p", "Held: "+markup, "Last trial, at version 40: worse. The candidate changed the held-out loss of 12 clients by 1.25 ± 0.03.")
+	p.waitForTexts("#release p", "Held: "+markup,
+		"Last trial, at version 40: worse. The candidate changed the held-out loss of 12 clients by 1.25 ± 0.03.")
 	p.expectReadableLayout()
 }
 
 func TestPageShowsTheSpentEpsilon(t *testing.T) {
 	t.Parallel()
-	node := &fakeNode{groups: testGroups, privacy: &api.PrivacyStatus{PrivacyOptions: api.PrivacyOptions{Epsilon: 3.3}, Window: 7, SpentEpsilon: 0.731}}
-	openPage(t, node.startServer(t)).waitForMatch("#tiles > :last-child", `Differential privacy\s*ε 0\.74 spent\s*at most 3\.3 in 30 days; window 7`)
+	node := &fakeNode{groups: testGroups, privacy: &api.PrivacyStatus{
+		PrivacyOptions: api.PrivacyOptions{Epsilon: 3.3}, Window: 7, SpentEpsilon: 0.731,
+	}}
+	openPage(t, node.startServer(t)).waitForMatch("#tiles > :last-child",
+		`Differential privacy\s*ε 0\.74 spent\s*at most 3\.3 in 30 days; window 7`)
 }
 
 func TestHandlerServesOnlyItsAssets(t *testing.T) {

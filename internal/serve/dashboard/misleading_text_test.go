@@ -44,7 +44,8 @@ func TestPageDescribesGroupsCorrectly(t *testing.T) {
 		"a group without a step size or an update": {"group.js", `
 			const history = {group: {id: 1}, samples: [], releases: []};
 			module.renderGroupPage({id: 1, history, events: []}, [{id: 1, fleet_share: 1, step_size: 0, applied_update_count: 0, mean_staleness_s: 0, release: {}}]);
-			return document.querySelector("#group-tiles").textContent`, "Step size", "Staleness–from check-in to uploadStep size–times the mean delta"},
+			return document.querySelector("#group-tiles").textContent`, "Step size",
+			"Staleness–from check-in to uploadStep size–times the mean delta"},
 		"a group's metrics and failures": {"group.js", `
 			const metrics = {top_1: {mean: 0.25, standard_error: 0.01, client_count: 40}};
 			const group = {id: 1, fleet_share: 1, release: {}, upload_interval_s: 7200, metrics, failure_shares: {training: 0.2}};
@@ -55,7 +56,8 @@ func TestPageDescribesGroupsCorrectly(t *testing.T) {
 			const groups = [{id: 1, fleet_share: 1, release: {}, served_loss: null, local_loss: null, metrics: {top_3: {mean: 0.5}}}];
 			module.renderTable(groups, []);
 			module.renderTable(groups, []);
-			return [...document.querySelectorAll("th.metric, #groups td:last-child")].map((cell) => cell.textContent).join()`, "top_3", "top_3,0.5"},
+			return [...document.querySelectorAll("th.metric, #groups td:last-child")].map((cell) => cell.textContent).join()`,
+			"top_3", "top_3,0.5"},
 		"seeds at one position stay together": {"map.js", `
 			document.querySelector("#overview").hidden = document.querySelector("#group-panels").hidden = false;
 			const groups = Array.from({length: 40}, (_, index) => ({id: index + 1, fleet_share: index < 2 ? 0.5 : 0, map_position: index < 2 ? [1 - 2 * index, 1 - 2 * index] : [0, 0]}));
@@ -66,7 +68,8 @@ func TestPageDescribesGroupsCorrectly(t *testing.T) {
 			return "radii " + Math.max(...distances) + (Math.max(...distances) < 9 ? " together" : "")`, "radii", "together"},
 	} {
 		require.Value(chromedp.Run(p.ctx, chromedp.Evaluate[bool](fmt.Sprintf(
-			`window.texts = []; import("./%s").then((module) => { %s }).catch(String).then((text) => texts.push(text)); true`, test.module, test.script))))
+			`window.texts = []; import("./%s").then((module) => { %s }).catch(String).then((text) => texts.push(text)); true`,
+			test.module, test.script))))
 		var text string
 		p.waitForResult("texts", test.renderedText, func(texts []string) bool {
 			text = strings.Join(texts, "")

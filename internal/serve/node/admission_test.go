@@ -45,7 +45,8 @@ func TestOverloadRefusesCheckInsAndRecentClientsFirst(t *testing.T) {
 		}
 		if !slices.IsSorted(admittedCounts) || admittedCounts[0] == admittedCounts[1] || admittedCounts[2] == admittedCounts[3] ||
 			admittedCounts[0] == 0 || admittedCounts[3] == maxRequestCount {
-			c.Errorf("refusals start at %v requests in progress, expected ascending counts from 1 to below %d", admittedCounts, maxRequestCount)
+			c.Errorf("refusals start at %v requests in progress, expected ascending counts from 1 to below %d",
+				admittedCounts, maxRequestCount)
 		}
 		_, err := coordinator.AdmitUpload(c.ctx, "client0", receipt.Sequence)
 		require.NoError(c, err)
@@ -72,7 +73,9 @@ func TestCongestionLimitsTheInvitationsUntilTheNodeIsIdle(t *testing.T) {
 		for range 380 {
 			requests.Go(func() {
 				for time.Now().Before(endTime) {
-					_, _ = c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{ClientID: "load", TaskID: c.task.TaskID, Encoding: api.EncodingF32})
+					_, _ = c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{
+						ClientID: "load", TaskID: c.task.TaskID, Encoding: api.EncodingF32,
+					})
 				}
 			})
 		}
@@ -81,7 +84,8 @@ func TestCongestionLimitsTheInvitationsUntilTheNodeIsIdle(t *testing.T) {
 		requests.Wait()
 		c.network.SetDelay(0, 0)
 		count := countInvitations(200)
-		require.True(c, 0 < count && count < 150, "%d of 200 clients were invited just after the congestion, expected a limited rate", count)
+		require.True(c, 0 < count && count < 150,
+			"%d of 200 clients were invited just after the congestion, expected a limited rate", count)
 
 		time.Sleep(2 * time.Minute)
 		require.True(c, countInvitations(200) == 200, "the limit has outlasted the congestion")

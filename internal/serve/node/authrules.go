@@ -52,7 +52,8 @@ func (n *Node) verifyAuthRules(ctx context.Context) error {
 		if len(differences) == 0 {
 			return nil
 		}
-		mismatch = fmt.Errorf("the authentication settings differ from those of node %d: %s", member.NodeID, strings.Join(differences, "; "))
+		mismatch = fmt.Errorf("the authentication settings differ from those of node %d: %s",
+			member.NodeID, strings.Join(differences, "; "))
 	}
 	return mismatch
 }

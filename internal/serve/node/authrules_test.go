@@ -42,7 +42,8 @@ func TestEmptyNodeWithOtherAuthRulesDoesNotServe(t *testing.T) {
 			restartNode()
 			require.ErrorContains(t, c.nodes[2].CheckReady(), "recovering")
 			alarms := strings.Join(c.getCoordinator(2).GetStatus().Alarms, "\n")
-			require.True(t, strings.Contains(alarms, `auth.audience is "", expected "keyboard"`), "the alarms are %q, expected the setting", alarms)
+			require.True(t, strings.Contains(alarms, `auth.audience is "", expected "keyboard"`),
+				"the alarms are %q, expected the setting", alarms)
 		}
 		isAudienceMissing.Store(false)
 		time.Sleep(4 * startupDuration)

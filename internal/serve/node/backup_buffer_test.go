@@ -20,7 +20,8 @@ func TestBackupOmitsUpdateOfOnlyContributor(t *testing.T) {
 		state := require.Value(store.Load(c.ctx, require.Value(c.getCoordinator(1).Ledger.ReadView(c.ctx))))
 		sum := require.Value(state.Groups[group].Vectors[aggregator.DeltaSum].ReadValues(c.ctx))
 		for index, value := range sum {
-			require.True(c, (value > 0) == (index == marker), "the buffered sum has %v at index %d, expected a multiple of the delta", value, index)
+			require.True(c, (value > 0) == (index == marker),
+				"the buffered sum has %v at index %d, expected a multiple of the delta", value, index)
 		}
 		require.True(xfail.Mark(c.T), !c.isInBackup(tensor.AliasFloats(sum)), "a backup contains a multiple of one client's delta")
 	})

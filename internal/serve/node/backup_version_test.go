@@ -13,7 +13,8 @@ import (
 func TestBackupHasVersionOfLedgerFormat(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		backup, formatVersion := c.writeBackupBytes(), c.getCoordinator(1).Ledger.GetView().Control.FormatVersion
-		require.True(c, bytes.HasPrefix(backup, fmt.Appendf(nil, "acfl backup %d\n", formatVersion)), "the backup begins with %q, expected version %d", backup[:14], formatVersion)
+		require.True(c, bytes.HasPrefix(backup, fmt.Appendf(nil, "acfl backup %d\n", formatVersion)),
+			"the backup begins with %q, expected version %d", backup[:14], formatVersion)
 		require.NoError(c, backupframe.VerifyStream(bytes.NewReader(backup)))
 	})
 }

@@ -36,14 +36,18 @@ func startPackedCluster(t *testing.T, nodeCount, seed uint64) *packedCluster {
 	c.startNodes()
 	var err error
 	c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, require.Value(client.EncodeTask(client.TaskSpec{
-		Parameters: client.Parameters{"w": make([]float32, packedParameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize},
+		Parameters: client.Parameters{"w": make([]float32, packedParameterCount)}, Options: api.TaskOptions{
+			SignatureSize: testSignatureSize,
+		},
 	})))
 	require.NoError(t, err)
 	return newPackedCluster(c, seed)
 }
 
 func newPackedCluster(c *testCluster, seed uint64) *packedCluster {
-	c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true,"grouping":{"min_release_clients":1}}`)})
+	c.applyOperation(api.Operation{
+		Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true,"grouping":{"min_release_clients":1}}`),
+	})
 	return &packedCluster{testCluster: c, random: rand.New(rand.NewPCG(seed, 1)), bodies: map[string][]byte{}}
 }
 
@@ -61,7 +65,9 @@ func (c *packedCluster) publishUpdate(nodeID uint64) {
 	var builder tensor.Builder
 	builder.AddTensor(require.Value(tensor.Parse(encodeBody(0, -1))).Tensors[0])
 	builder.AddFloats("w", []int{packedParameterCount}, tensor.DrawNormal(c.random, packedParameterCount, deviation), tensor.I8)
-	upload := api.UploadRequest{ClientID: clientID, Sequence: 1, Ticket: c.checkIn(nodeID, clientID).Ticket, ExampleCount: 1, Body: builder.Encode()}
+	upload := api.UploadRequest{
+		ClientID: clientID, Sequence: 1, Ticket: c.checkIn(nodeID, clientID).Ticket, ExampleCount: 1, Body: builder.Encode(),
+	}
 	c.group = c.sendUpload(nodeID, upload).Group
 	c.flushEpoch(nodeID)
 }
@@ -87,7 +93,8 @@ func (c *packedCluster) findBaseName(base *ledgerpb.Base) string {
 }
 
 func decodePackedOffset(body []byte, baseOffset []float32) []float32 {
-	return require.Value(task.DecodeOffset(require.Value(task.ParsePackedModel(body)), "w", packedParameterCount, tensor.AliasAsFloats(baseOffset)))
+	return require.Value(task.DecodeOffset(require.Value(task.ParsePackedModel(body)),
+		"w", packedParameterCount, tensor.AliasAsFloats(baseOffset)))
 }
 
 // expectDifference verifies that nodeID updates a client from baseName to the head.
@@ -95,9 +102,11 @@ func (c *packedCluster) expectDifference(nodeID uint64, baseName string) {
 	c.Helper()
 	name := c.checkIn(nodeID, "phone").BaseName
 	model := require.Value(c.getCoordinator(nodeID).GetNamedModel(c.ctx, name, baseName))
-	require.True(c, model.Body != nil && model.BaseName == baseName, "node %d redirects the base of release %d", nodeID, slices.Index(c.heads, baseName))
+	require.True(c, model.Body != nil && model.BaseName == baseName,
+		"node %d redirects the base of release %d", nodeID, slices.Index(c.heads, baseName))
 	actual := decodePackedOffset(model.Body, decodePackedOffset(c.bodies[baseName], nil))
-	require.True(c, slices.Equal(actual, decodePackedOffset(c.bodies[name], nil)), "the difference of node %d decodes to other values", nodeID)
+	require.True(c, slices.Equal(actual, decodePackedOffset(c.bodies[name], nil)),
+		"the difference of node %d decodes to other values", nodeID)
 }
 
 func TestListedBaseGetsDifferenceAfterRestartsAndLossOfAnyMinority(t *testing.T) {
@@ -150,7 +159,8 @@ func TestUnknownBaseIsRedirectedToTheWholeModel(t *testing.T) {
 		c := startPackedCluster(t, 3, 1)
 		name := c.releaseHead(1, time.Hour)
 		model := require.Value(c.getCoordinator(2).GetNamedModel(c.ctx, name, "0"+name))
-		require.True(t, model.Body == nil && model.Location == api.FormatModelURL(name, ""), "got %d bytes of %q", len(model.Body), model.Location)
+		require.True(t, model.Body == nil && model.Location == api.FormatModelURL(name, ""),
+			"got %d bytes of %q", len(model.Body), model.Location)
 	})
 }
 
@@ -214,6 +224,7 @@ func TestCheckInFetchesNoWholeModel(t *testing.T) {
 			c.checkIn(id, "phone")
 		}
 		byteCount := metered.countMethodBytes("catalog.encode_body")
-		require.True(t, byteCount < len(c.bodies[name])/2, "the nodes fetched %d bytes, and the whole model has %d", byteCount, len(c.bodies[name]))
+		require.True(t, byteCount < len(c.bodies[name])/2,
+			"the nodes fetched %d bytes, and the whole model has %d", byteCount, len(c.bodies[name]))
 	})
 }

@@ -35,7 +35,9 @@ func TestBlockedClientUsesNoCheckInQuota(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"quota":{"max_check_ins_per_second":3}}`)})
 		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, "blocked", true))
 		for range 5 {
-			_, err := c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{ClientID: "blocked", TaskID: c.task.TaskID, Encoding: api.EncodingF32})
+			_, err := c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{
+				ClientID: "blocked", TaskID: c.task.TaskID, Encoding: api.EncodingF32,
+			})
 			c.expectCode(err, api.CodeClientBlocked)
 		}
 		c.prepareUpload(1, 0, 0)
@@ -156,7 +158,9 @@ func TestRestoreOrdersBlockAndUnblockOfTwoClustersByTime(t *testing.T) {
 		restored := c.selectTask("copy")
 		require.Value(c.nodes[1].RestoreTask(c.ctx, restored.taskName, bytes.NewReader(source.writeBackupBytes())))
 		restored.task = require.Value(restored.getCoordinator(1).GetTask(c.ctx))
-		_, err := restored.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{ClientID: "client0", TaskID: restored.task.TaskID, Encoding: api.EncodingF32})
+		_, err := restored.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{
+			ClientID: "client0", TaskID: restored.task.TaskID, Encoding: api.EncodingF32,
+		})
 		c.expectCode(err, api.CodeClientBlocked)
 		restored.contributeUpdate(1, 0, 1)
 	})

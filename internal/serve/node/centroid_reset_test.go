@@ -70,7 +70,9 @@ func TestBackupSucceedsAfterDiscardOfLostCheckpointCentroid(t *testing.T) {
 		require.NoError(c, c.tryBackup())
 		c.restartWithoutBlob(digest)
 		require.True(c, c.tryBackup() != nil, "a backup succeeds without the centroid of the merged group %d", group)
-		discardErr := c.tryOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
+		discardErr := c.tryOperation(api.Operation{
+			Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1,
+		})
 		c.flushEpoch(1)
 		err := c.tryBackup()
 		require.True(c, err == nil, "the backup has the error %v after a discard with the error %v", err, discardErr)

@@ -57,7 +57,10 @@ func startCluster(t *testing.T) *testCluster {
 
 // newCluster returns stopped nodes with empty disks.
 func newCluster(t *testing.T, nodeCount uint64) *testCluster {
-	c := &testCluster{T: t, ctx: t.Context(), options: map[uint64]Options{}, nodes: map[uint64]*Node{}, network: memnet.New(1), taskName: api.DefaultTaskName}
+	c := &testCluster{
+		T: t, ctx: t.Context(), options: map[uint64]Options{}, nodes: map[uint64]*Node{},
+		network: memnet.New(1), taskName: api.DefaultTaskName,
+	}
 	peers := map[uint64]string{}
 	for id := uint64(1); id <= nodeCount; id++ {
 		peers[id] = fmt.Sprintf("host%d:1", id)

@@ -32,7 +32,8 @@ func runWithConcurrentFlushes(t *testing.T, test func(ctx context.Context, c *te
 		flushes.Go(func() {
 			for syncutil.Sleep(flushContext, 43*time.Millisecond) {
 				flushes.Go(func() {
-					if _, err := c.getCoordinator(leaderID).Flush(flushContext, api.FlushRequest{}); err != nil && flushContext.Err() == nil {
+					if _, err := c.getCoordinator(leaderID).Flush(flushContext, api.FlushRequest{}); err != nil &&
+						flushContext.Err() == nil {
 						c.Error(err)
 					}
 				})

@@ -41,7 +41,9 @@ func expectUnknownOutcome(t require.TestingT, err error) {
 }
 
 func TestUploadOfRestoredTaskIsNotRefused(t *testing.T) {
-	for _, failure := range []error{context.Canceled, api.NewProblem(api.CodeOutcomeUnknown, "no confirmation"), api.NewProblem(api.CodeInternal, "no confirmation")} {
+	for _, failure := range []error{
+		context.Canceled, api.NewProblem(api.CodeOutcomeUnknown, "no confirmation"), api.NewProblem(api.CodeInternal, "no confirmation"),
+	} {
 		runWithCluster(t, func(c *testCluster) {
 			expectUnknownOutcome(c, c.serveUploadDuringDeletion(failure, true))
 		})

@@ -35,7 +35,9 @@ func TestDiscardKeepsUpdatesThatOnlyTheirWorkerCannotRead(t *testing.T) {
 		c.expectCode(err, api.CodeOperationRejected)
 		// The links can also fail just after a discard was accepted.
 		discard := &ledgerpb.Operation{Id: []byte("discard"), DiscardEpoch: receipt.Epoch}
-		require.Value(c.getCoordinator(leader).Ledger.Propose(c.ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_SubmitOperation{SubmitOperation: discard}}))
+		require.Value(c.getCoordinator(leader).Ledger.Propose(c.ctx, &ledgerpb.Command{
+			Kind: &ledgerpb.Command_SubmitOperation{SubmitOperation: discard},
+		}))
 		require.Value(c.getCoordinator(leader).Flush(c.ctx, api.FlushRequest{}))
 		if status := c.getCoordinator(leader).GetStatus(); status.DiscardedUpdateCount != 0 || status.AppliedUpdateCount != 1 {
 			c.Errorf("%d updates are discarded and %d applied, expected 0 and 1", status.DiscardedUpdateCount, status.AppliedUpdateCount)

@@ -37,7 +37,9 @@ func (c *smallDiskCluster) setPlannedBytes(task *testCluster, diskBytes int64) {
 }
 
 func (c *testCluster) tryCreateDenseTask(parameterCount int) (err error) {
-	spec := client.TaskSpec{Parameters: client.Parameters{"w": make([]float32, parameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
+	spec := client.TaskSpec{
+		Parameters: client.Parameters{"w": make([]float32, parameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize},
+	}
 	c.task, _, err = c.nodes[1].CreateTask(c.ctx, c.taskName, require.Value(client.EncodeTask(spec)))
 	return err
 }
@@ -95,8 +97,10 @@ func TestNewTaskStartsWithTheSeedsThatFit(t *testing.T) {
 		large.contributeDenseUpdate(0, parameterCount)
 		large.flushEpoch(1)
 		status, settings := large.getCoordinator(1).GetStatus(), require.Value(large.getCoordinator(1).GetSettings(c.ctx))
-		require.True(c, status.GroupCount < 8 && status.DiskGroupLimit != nil, "the task has %d groups and the limit %v", status.GroupCount, status.DiskGroupLimit)
-		require.True(c, bytes.Contains(settings.Grouping, fmt.Appendf(nil, `"initial_seeds":%d,`, status.GroupCount)), "the settings are %s", settings.Grouping)
+		require.True(c, status.GroupCount < 8 && status.DiskGroupLimit != nil,
+			"the task has %d groups and the limit %v", status.GroupCount, status.DiskGroupLimit)
+		require.True(c, bytes.Contains(settings.Grouping, fmt.Appendf(nil, `"initial_seeds":%d,`, status.GroupCount)),
+			"the settings are %s", settings.Grouping)
 	})
 }
 
@@ -154,7 +158,8 @@ func TestTaskWithTooManyGroupsAcceptsUpdatesAndShrinks(t *testing.T) {
 		large.contributeDenseUpdate(0, parameterCount)
 		large.flushEpoch(1)
 		status := large.getCoordinator(1).GetStatus()
-		require.True(c, status.DiskGroupLimit != nil && *status.DiskGroupLimit < groupCount, "the status has the limit %v", status.DiskGroupLimit)
+		require.True(c, status.DiskGroupLimit != nil && *status.DiskGroupLimit < groupCount,
+			"the status has the limit %v", status.DiskGroupLimit)
 		require.True(c, status.GroupCount == groupCount, "the paused reviewer has left %d groups", status.GroupCount)
 
 		large.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":false}`)})
@@ -170,7 +175,8 @@ func TestTaskWithTooManyGroupsAcceptsUpdatesAndShrinks(t *testing.T) {
 		for _, state := range []*catalog.State{coordinator.Catalog.GetLoaded(), c.getCoordinator(1).Catalog.GetLoaded()} {
 			reservedBytes += 2 * boundEpochBytes(state, len(state.Groups))
 		}
-		require.True(c, reservedBytes < availableBytes, "%d groups need a reserve of %d bytes, and %d are free", status.GroupCount, reservedBytes, availableBytes)
+		require.True(c, reservedBytes < availableBytes, "%d groups need a reserve of %d bytes, and %d are free",
+			status.GroupCount, reservedBytes, availableBytes)
 		require.True(c, status.GroupCount > *status.DiskGroupLimit, "%d groups remain, although they had room", status.GroupCount)
 		// The reports of the disks lag by a few epochs, each of which retires one group. Payloads get a quarter of the space.
 		excessCount := status.GroupCount + 2*ledger.RetainedVersionCount
@@ -196,6 +202,7 @@ func TestDiskThatAnotherProgramFillsRemovesNoGroup(t *testing.T) {
 			c.flushEpoch(1)
 		}
 		status := c.getCoordinator(1).GetStatus()
-		require.True(c, status.GroupCount == expectedCount && *status.DiskGroupLimit < expectedCount, "%d of %d groups remain", status.GroupCount, expectedCount)
+		require.True(c, status.GroupCount == expectedCount && *status.DiskGroupLimit < expectedCount,
+			"%d of %d groups remain", status.GroupCount, expectedCount)
 	})
 }

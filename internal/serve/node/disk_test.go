@@ -21,7 +21,9 @@ func runWithSlowDisks(t *testing.T, test func(c *testCluster, setSyncDelay func(
 	runWithSlowDisksAndTimeout(t, 0, test)
 }
 
-func runWithSlowDisksAndTimeout(t *testing.T, electionTimeout time.Duration, test func(c *testCluster, setSyncDelay func(nodeID uint64, delay time.Duration))) {
+func runWithSlowDisksAndTimeout(
+	t *testing.T, electionTimeout time.Duration, test func(c *testCluster, setSyncDelay func(nodeID uint64, delay time.Duration)),
+) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
 		var delays [testNodeCount + 1]atomic.Int64
@@ -170,6 +172,7 @@ func TestEpochDoesNotWaitForTheTimeoutOfAnOwnerWhoseDiskBecomesSlow(t *testing.T
 		otherID := 1 + slowID.Load()%5
 		c.contributeUpdate(otherID, 0, 2)
 		// The step's timeout is 10 s.
-		require.WaitUntil(t, 9*time.Second, "the epoch is published", func() bool { return c.getCoordinator(otherID).GetStatus().Version >= receipt.Epoch })
+		require.WaitUntil(t, 9*time.Second, "the epoch is published",
+			func() bool { return c.getCoordinator(otherID).GetStatus().Version >= receipt.Epoch })
 	})
 }

@@ -21,6 +21,7 @@ func TestAnchoringEndsAlthoughFormerClientsHaveLeft(t *testing.T) {
 		}
 		require.True(c, successor.findLiveGroup(group).AppliedUpdateCount == 66, "group %d lacks updates of its former clients", group)
 		pool := successor.getCoordinator(3).Catalog.GetLoaded().Pool
-		require.True(c, !pool.IsExempt(pool.GetSeed(group)), "the reviewer cannot split group %d, 30 days after 11 of its 16 clients migrated", group)
+		require.True(c, !pool.IsExempt(pool.GetSeed(group)),
+			"the reviewer cannot split group %d, 30 days after 11 of its 16 clients migrated", group)
 	})
 }

@@ -122,7 +122,8 @@ func TestBackupFinishesUnderLoopOfOperations(t *testing.T) {
 		loops.Go(func() {
 			for syncutil.Sleep(ctx, 13*time.Millisecond) {
 				loops.Go(func() {
-					if _, err := leader.Operate(ctx, api.Operation{Type: api.EventSettings, Settings: []byte(`{}`)}); err != nil && ctx.Err() == nil {
+					if _, err := leader.Operate(ctx,
+						api.Operation{Type: api.EventSettings, Settings: []byte(`{}`)}); err != nil && ctx.Err() == nil {
 						c.Error(err)
 					}
 				})

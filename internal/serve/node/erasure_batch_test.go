@@ -46,7 +46,8 @@ func TestBatchOfErasuresStarvesNoUploadFollowerOrClock(t *testing.T) {
 		if epochCount := last.Version - first.Version; epochCount > 20 {
 			c.Errorf("%d epochs were published in 10 intervals, expected at most 20", epochCount)
 		}
-		if elapsed := time.Duration(last.TaskTimeMilliseconds-first.TaskTimeMilliseconds) * time.Millisecond; elapsed < batchDuration-2*config.DefaultEpochInterval {
+		if elapsed := time.Duration(last.TaskTimeMilliseconds-first.TaskTimeMilliseconds) * time.Millisecond; elapsed <
+			batchDuration-2*config.DefaultEpochInterval {
 			c.Fatalf("the task time advanced by %s in %s", elapsed, batchDuration)
 		}
 		c.flushEpoch(followerID)

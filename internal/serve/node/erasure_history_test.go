@@ -26,14 +26,18 @@ func (c *testCluster) uploadClientValues(client erasableClient, deltaValue float
 	reply := c.checkInWithLocale(client.id, "", builder.Encode())
 	builder.AddFloats("w", []int{testParameterCount}, slices.Repeat([]float32{deltaValue}, testParameterCount), tensor.F32)
 	builder.Metadata = map[string]string{"served_loss": fmt.Sprint(client.losses[0]), "local_loss": fmt.Sprint(client.losses[1])}
-	c.sendUpload(1, api.UploadRequest{ClientID: client.id, Sequence: reply.LastSequence + 1, Ticket: reply.Ticket, ExampleCount: 1, Body: builder.Encode()})
+	c.sendUpload(1, api.UploadRequest{
+		ClientID: client.id, Sequence: reply.LastSequence + 1, Ticket: reply.Ticket, ExampleCount: 1, Body: builder.Encode(),
+	})
 }
 
 // countStoredValues returns how many of the client's signature and losses are in a backup.
 func (c *testCluster) countStoredValues(client erasableClient) (count int) {
 	var backup bytes.Buffer
 	require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &backup))
-	for _, value := range []any{client.signature, client.losses[0], client.losses[1], float64(client.losses[0]), float64(client.losses[1])} {
+	for _, value := range []any{
+		client.signature, client.losses[0], client.losses[1], float64(client.losses[0]), float64(client.losses[1]),
+	} {
 		if bytes.Contains(backup.Bytes(), require.Value(binary.Append(nil, binary.LittleEndian, value))) {
 			count++
 		}
@@ -56,7 +60,8 @@ func (c *testCluster) applyRandomGroupOperation(random *rand.Rand) {
 	_, err := c.getCoordinator(1).Operate(c.ctx, operation)
 	// The epoch of a rollback can evict its checkpoint first.
 	if err != nil && operation.Type == api.EventRollback && !c.hasCheckpoint(group.ID, operation.Version) {
-		require.True(c, strings.Contains(err.Error(), "has no checkpoint"), "the rollback's error is %v, expected a missing checkpoint", err)
+		require.True(c, strings.Contains(err.Error(), "has no checkpoint"),
+			"the rollback's error is %v, expected a missing checkpoint", err)
 		return
 	}
 	require.NoError(c, err)
@@ -64,7 +69,9 @@ func (c *testCluster) applyRandomGroupOperation(random *rand.Rand) {
 
 func (c *testCluster) hasCheckpoint(groupID, version uint64) bool {
 	return slices.ContainsFunc(require.Value(c.getCoordinator(1).ListGroups(c.ctx)).Groups, func(group api.Group) bool {
-		return group.ID == groupID && slices.ContainsFunc(group.Checkpoints, func(checkpoint api.Checkpoint) bool { return checkpoint.Version == version })
+		return group.ID == groupID && slices.ContainsFunc(group.Checkpoints, func(checkpoint api.Checkpoint) bool {
+			return checkpoint.Version == version
+		})
 	})
 }
 
@@ -73,12 +80,16 @@ func TestErasureRemovesSignatureAndLossesAfterRandomHistories(t *testing.T) {
 		t.Run(fmt.Sprint(randomSeed), func(t *testing.T) {
 			t.Parallel()
 			runWithCluster(t, func(c *testCluster) {
-				c.applyOperation(api.Operation{Type: api.EventSettings, Settings: fmt.Appendf(nil, `{"grouping":{"min_release_clients":%d}}`, 1+4*(randomSeed%2))})
+				c.applyOperation(api.Operation{
+					Type: api.EventSettings, Settings: fmt.Appendf(nil, `{"grouping":{"min_release_clients":%d}}`, 1+4*(randomSeed%2)),
+				})
 				random, clients, storedCount := rand.New(rand.NewPCG(randomSeed, 0)), make([]erasableClient, 3), 0
 				for step := range 60 {
 					client := &clients[random.IntN(len(clients))]
 					if client.id == "" {
-						*client = erasableClient{fmt.Sprint("client", step), tensor.DrawNormal(random, testSignatureSize, 1), tensor.DrawNormal(random, 2, 1)}
+						*client = erasableClient{
+							fmt.Sprint("client", step), tensor.DrawNormal(random, testSignatureSize, 1), tensor.DrawNormal(random, 2, 1),
+						}
 					}
 					switch c.uploadClientValues(*client, float32(random.IntN(2))); random.IntN(4) {
 					case 0:
@@ -88,7 +99,8 @@ func TestErasureRemovesSignatureAndLossesAfterRandomHistories(t *testing.T) {
 					case 2:
 						storedCount += c.countStoredValues(*client)
 						require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, client.id))
-						require.True(c, c.countStoredValues(*client) == 0, "a backup has the signature or a loss of %s after its erasure at step %d", client.id, step)
+						require.True(c, c.countStoredValues(*client) == 0,
+							"a backup has the signature or a loss of %s after its erasure at step %d", client.id, step)
 						client.id = ""
 					}
 				}

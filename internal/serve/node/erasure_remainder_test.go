@@ -19,7 +19,9 @@ func (c *testCluster) uploadDistinctSignature() (group uint64, signatureBytes []
 	reply := c.checkInWithLocale("alice", "", builder.Encode())
 	builder.AddFloats("w", []int{testParameterCount}, slices.Repeat([]float32{1}, testParameterCount), tensor.F32)
 	builder.Metadata = map[string]string{"served_loss": "2.5", "local_loss": "3.5"}
-	receipt := c.sendUpload(1, api.UploadRequest{ClientID: "alice", Sequence: 1, Ticket: reply.Ticket, ExampleCount: 1, Body: builder.Encode()})
+	receipt := c.sendUpload(1, api.UploadRequest{
+		ClientID: "alice", Sequence: 1, Ticket: reply.Ticket, ExampleCount: 1, Body: builder.Encode(),
+	})
 	c.flushEpoch(1)
 	return receipt.Group, require.Value(binary.Append(nil, binary.LittleEndian, signature))
 }

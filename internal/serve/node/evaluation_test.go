@@ -26,7 +26,10 @@ func (c *testCluster) checkInEvaluator(index int) api.CheckInReply {
 
 // buildReport returns losses by which the middle point of a trial wins.
 func buildReport(reply api.CheckInReply) api.EvaluationReport {
-	return api.EvaluationReport{Ticket: reply.Evaluation.Ticket, ServedLoss: new(1.0), Losses: []*float64{new(0.9), new(0.8), new(0.9), new(0.1)}[:len(reply.Evaluation.URLs)]}
+	return api.EvaluationReport{
+		Ticket: reply.Evaluation.Ticket, ServedLoss: new(1.0),
+		Losses: []*float64{new(0.9), new(0.8), new(0.9), new(0.1)}[:len(reply.Evaluation.URLs)],
+	}
 }
 
 func (c *testCluster) reportLosses(index int) api.CheckInReply {
@@ -38,7 +41,10 @@ func (c *testCluster) reportLosses(index int) api.CheckInReply {
 // openTrial returns a group whose first candidate is in a trial.
 func (c *testCluster) openTrial() (group uint64) {
 	for index := range 5 {
-		upload := api.UploadRequest{ClientID: formatEvaluatorID(index), Sequence: 1, Ticket: c.reportLosses(index).Ticket, ExampleCount: 1, Body: encodeBody(0, index)}
+		upload := api.UploadRequest{
+			ClientID: formatEvaluatorID(index), Sequence: 1,
+			Ticket: c.reportLosses(index).Ticket, ExampleCount: 1, Body: encodeBody(0, index),
+		}
 		group = c.sendUpload(1, upload).Group
 	}
 	c.flushEpoch(1)
@@ -74,10 +80,13 @@ func TestTrialSurvivesARestartAndARestore(t *testing.T) {
 		c.expectReportCount(group, 3)
 		c.reportLosses(3)
 		before := c.reportLosses(4)
-		evaluated := require.Value(c.getCoordinator(3).GetNamedModel(c.ctx, strings.TrimPrefix(before.Evaluation.URLs[1], api.ModelsPath), ""))
+		evaluated := require.Value(c.getCoordinator(3).GetNamedModel(c.ctx,
+			strings.TrimPrefix(before.Evaluation.URLs[1], api.ModelsPath), ""))
 		c.flushEpoch(1)
-		if after := c.checkInEvaluator(5); !bytes.Equal(after.Body, evaluated.Body) || bytes.Equal(after.Body, before.Body) || after.Version <= before.Version {
-			t.Errorf("version %d serves %v, expected the winning point %v", after.Version, c.decodeModel(after.Model, nil), c.decodeModel(evaluated, nil))
+		if after := c.checkInEvaluator(5); !bytes.Equal(after.Body, evaluated.Body) ||
+			bytes.Equal(after.Body, before.Body) || after.Version <= before.Version {
+			t.Errorf("version %d serves %v, expected the winning point %v",
+				after.Version, c.decodeModel(after.Model, nil), c.decodeModel(evaluated, nil))
 		}
 	})
 }
@@ -107,7 +116,8 @@ func TestErasureRemovesAClientsReports(t *testing.T) {
 		isInBackup := func(index int) bool {
 			var file bytes.Buffer
 			require.NoError(c, c.getCoordinator(1).WriteBackup(c.ctx, &file))
-			return bytes.Contains(file.Bytes(), binary.LittleEndian.AppendUint64(nil, grouping.ComputeClientKey(formatEvaluatorID(index)).GetContributorID()))
+			return bytes.Contains(file.Bytes(), binary.LittleEndian.AppendUint64(nil,
+				grouping.ComputeClientKey(formatEvaluatorID(index)).GetContributorID()))
 		}
 		c.reportLosses(10)
 		c.reportLosses(11)
@@ -150,7 +160,8 @@ func TestUncoveredClientIsOfferedTheInitialModelAndTheHead(t *testing.T) {
 		require.True(c, reply.Offer.Entry == api.InitialEntry && reply.Evaluation.Ticket == "",
 			"the reply has %+v and %+v, expected the initial entry and no evaluation", reply.Offer, reply.Evaluation)
 		candidate := require.Value(c.getCoordinator(3).GetCandidateModel(c.ctx, group))
-		require.True(c, reply.Evaluation.TrainingURL == candidate.Location, "the client trains from %q, expected the candidate", reply.Evaluation.TrainingURL)
+		require.True(c, reply.Evaluation.TrainingURL == candidate.Location,
+			"the client trains from %q, expected the candidate", reply.Evaluation.TrainingURL)
 		head := require.Value(c.getCoordinator(3).GetNamedModel(c.ctx, strings.TrimPrefix(reply.Offer.HeadURL, api.ModelsPath), ""))
 		require.True(c, slices.Equal(c.decodeModel(head, nil), c.readServedModel(group)), "the head URL does not name the served model")
 		require.True(c, c.checkInEvaluator(1).ModelGroup == group, "a covered client is not offered the head")

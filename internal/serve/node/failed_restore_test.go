@@ -18,7 +18,9 @@ const largeBackupParameterCount = 100_000
 
 func writeLargeBackup(t *testing.T) *bytes.Buffer {
 	source := startCluster(t)
-	definition := require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), largeBackupParameterCount, 1)}}))
+	definition := require.Value(client.EncodeTask(client.TaskSpec{
+		Parameters: client.Parameters{"w": tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), largeBackupParameterCount, 1)},
+	}))
 	_, _, err := source.nodes[1].CreateTask(source.ctx, source.taskName, definition)
 	require.NoError(t, err)
 	var backup bytes.Buffer
@@ -88,7 +90,8 @@ func TestRestoreWhoseNodeIsCutOffLeavesNoBlobs(t *testing.T) {
 			options := c.options[id]
 			blobBytes += storetest.CountFileBytes(options.FS, options.getPath(blobDirectory))
 		}
-		require.True(t, blobBytes < 4*largeBackupParameterCount, "nodes 2 and 3 have %d bytes of blobs, expected less than one model", blobBytes)
+		require.True(t, blobBytes < 4*largeBackupParameterCount,
+			"nodes 2 and 3 have %d bytes of blobs, expected less than one model", blobBytes)
 	})
 }
 
@@ -101,7 +104,8 @@ func TestSecondAbandonedRestoreLeavesNoBlobs(t *testing.T) {
 			c.beginRestore(followerID, []byte{byte(index)}, []uint64{1, 2, 3})
 			require.True(t, c.hasBlobs(leaderID), "restore %d left no blobs to collect", index)
 			c.stopNode(followerID)
-			require.WaitUntil(t, 3*time.Minute, "the leader collects the blobs of the restore", func() bool { return !c.hasBlobs(leaderID) })
+			require.WaitUntil(t, 3*time.Minute, "the leader collects the blobs of the restore",
+				func() bool { return !c.hasBlobs(leaderID) })
 			c.startNode(followerID)
 			time.Sleep(startupDuration)
 		}

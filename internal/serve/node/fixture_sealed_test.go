@@ -32,7 +32,8 @@ func runWithSealedFixture(t *testing.T, test func(c *testCluster, manifest seale
 			if isRestored {
 				c.formatNodes()
 				c.startNodes()
-				require.Value(c.getCoordinator(1).Restore(c.ctx, bytes.NewReader(require.Value(os.ReadFile(sealedFixturePrefix+".backup")))))
+				require.Value(c.getCoordinator(1).Restore(c.ctx,
+					bytes.NewReader(require.Value(os.ReadFile(sealedFixturePrefix+".backup")))))
 			} else {
 				c.extractDataDirectories(sealedFixturePrefix + ".zip")
 				c.startNodes()
@@ -56,7 +57,8 @@ func TestSealedAndOpenEpochsAreAppliedOnceAfterMigration(t *testing.T) {
 		for marker := range manifest.UnpublishedReceipts {
 			ratio, first := model[marker]/model[0], 1+(marker-1)/5*5
 			require.True(c, ratio > 0 && ratio < 1.5 && model[marker] == model[first],
-				"update %d has the weight %v, expected that of update %d, and about that of update 0 at most: %v", marker, model[marker], first, model[:11])
+				"update %d has the weight %v, expected that of update %d, and about that of update 0 at most: %v",
+				marker, model[marker], first, model[:11])
 		}
 		require.True(c, c.findLiveGroup(manifest.History.Group.ID).Pinned, "the pending pin was not carried out")
 	})
@@ -68,7 +70,9 @@ func TestMigrationKeepsHistoryAndBlocks(t *testing.T) {
 		actual := require.Value(c.getCoordinator(1).GetGroupHistory(c.ctx, manifest.History.Group.ID)).Samples[:len(expected)]
 		actualJSON, expectedJSON := require.Value(json.Marshal(actual)), require.Value(json.Marshal(expected))
 		require.True(c, bytes.Equal(actualJSON, expectedJSON), "the history is %s, expected %s", actualJSON, expectedJSON)
-		_, err := c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{ClientID: "blocked", TaskID: c.task.TaskID, Encoding: api.EncodingF32})
+		_, err := c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{
+			ClientID: "blocked", TaskID: c.task.TaskID, Encoding: api.EncodingF32,
+		})
 		c.expectCode(err, api.CodeClientBlocked)
 	})
 }
@@ -80,7 +84,8 @@ func TestErasureRemovesLossesFromMigratedHistory(t *testing.T) {
 		expected := manifest.History.Samples
 		for index, sample := range require.Value(c.getCoordinator(1).GetGroupHistory(c.ctx, manifest.History.Group.ID)).Samples[:len(expected)] {
 			require.True(c, expected[index].ServedLoss != nil && sample.Support == expected[index].Support &&
-				sample.ServedLoss == nil && sample.LocalLoss == nil && sample.WorseThanLocalShare == nil, "the sample is %+v, expected one without losses", sample)
+				sample.ServedLoss == nil && sample.LocalLoss == nil && sample.WorseThanLocalShare == nil,
+				"the sample is %+v, expected one without losses", sample)
 		}
 	})
 }

@@ -26,7 +26,8 @@ func (c *testCluster) createFixtureTasks() *namedTaskManifest {
 	checked.reportLosses(2)
 
 	var err error
-	private.task, _, err = c.nodes[1].CreateTask(c.ctx, privateTaskName, encodePrivateTask(testParameterCount, &api.PrivacyOptions{ClipNorm: 1}), api.WithAudit)
+	private.task, _, err = c.nodes[1].CreateTask(c.ctx, privateTaskName,
+		encodePrivateTask(testParameterCount, &api.PrivacyOptions{ClipNorm: 1}), api.WithAudit)
 	require.NoError(c, err)
 	manifest.PrivateReceipt = require.Value(private.uploadWithSequence(1, 0, 1))
 	private.flushEpoch(1)

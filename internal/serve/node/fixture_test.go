@@ -192,8 +192,10 @@ func (c *testCluster) expectUpdateCounts(acceptedCount, appliedCount int) {
 	time.Sleep(time.Second) // A status is local, so every follower must have applied the last commit.
 	for nodeID := range c.nodes {
 		status := c.getCoordinator(nodeID).GetStatus()
-		if status.AcceptedUpdateCount != uint64(acceptedCount) || status.AppliedUpdateCount != uint64(appliedCount) || len(status.Alarms) > 0 && len(c.nodes) == len(c.options) {
-			c.Errorf("status is %+v, expected %d accepted and %d applied updates, and no alarm if all nodes run", status, acceptedCount, appliedCount)
+		if status.AcceptedUpdateCount != uint64(acceptedCount) || status.AppliedUpdateCount != uint64(appliedCount) ||
+			len(status.Alarms) > 0 && len(c.nodes) == len(c.options) {
+			c.Errorf("status is %+v, expected %d accepted and %d applied updates, and no alarm if all nodes run",
+				status, acceptedCount, appliedCount)
 		}
 	}
 }

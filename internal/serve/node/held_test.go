@@ -45,7 +45,8 @@ func (c *testCluster) expectHeldCounts(groups [2]uint64, expected ...uint64) {
 	for _, group := range require.Value(c.getCoordinator(1).ListGroups(c.ctx)).Groups {
 		counts[group.ID] = group.HeldUpdateCount
 	}
-	require.True(c, counts[groups[0]] == expected[0] && counts[groups[1]] == expected[1], "groups %v hold %v updates, expected %v", groups, counts, expected)
+	require.True(c, counts[groups[0]] == expected[0] && counts[groups[1]] == expected[1],
+		"groups %v hold %v updates, expected %v", groups, counts, expected)
 }
 
 func (c *testCluster) expectAppliedMarkers(groups [2]uint64) {
@@ -77,7 +78,8 @@ func TestMeasuredRateCountsHeldUpdatesWhenTheyArrive(t *testing.T) {
 		}
 		heldRate := readRate()
 		c.flushEpoch(1)
-		require.True(c, heldRate > 0 && readRate() <= heldRate, "the rate is %g while the update is held, and %g afterwards", heldRate, readRate())
+		require.True(c, heldRate > 0 && readRate() <= heldRate,
+			"the rate is %g while the update is held, and %g afterwards", heldRate, readRate())
 	})
 }
 
@@ -147,7 +149,8 @@ func TestBackupUnderLoadHasTheUpdatesOfExactlyItsClients(t *testing.T) {
 			omittedCount += restored.getCoordinator(1).GetStatus().DiscardedUpdateCount
 			for marker, value := range sum {
 				_, err := restored.getCoordinator(1).GetLatestReceipt(c.ctx, fmt.Sprint("client", marker))
-				require.True(c, (err == nil) == (value > 0), "update %d has the weight %g, and its receipt the error %v", marker, value, err)
+				require.True(c, (err == nil) == (value > 0),
+					"update %d has the weight %g, and its receipt the error %v", marker, value, err)
 				require.True(c, value > 0 || marker > backupMarker, "the backup lacks the earlier update %d", marker)
 				if value == 0 {
 					absentCount++
@@ -160,7 +163,8 @@ func TestBackupUnderLoadHasTheUpdatesOfExactlyItsClients(t *testing.T) {
 			require.True(c, slices.Min(resentSum) > 0, "after the resends, the restored task has the updates %v", resentSum)
 
 			expectedText := fmt.Appendf(nil, `"removed_update_count":%d}`, absentCount)
-			require.True(c, bytes.HasSuffix(event.Evidence, expectedText), "the original's evidence is %s, expected %s", event.Evidence, expectedText)
+			require.True(c, bytes.HasSuffix(event.Evidence, expectedText),
+				"the original's evidence is %s, expected %s", event.Evidence, expectedText)
 			restored.replaceTask(backup, absentCount)
 		})
 	}

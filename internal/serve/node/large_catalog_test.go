@@ -29,7 +29,8 @@ func TestCatalogThatExceedsRaftEntryIsCreatedAndPublished(t *testing.T) {
 		control := c.getCoordinator(1).Ledger.GetView().Control
 		create := &ledgerpb.CreateTask{Generation: control.Generation, Task: view.Control.Task, Catalog: proto.CloneOf(view.Catalog)}
 		seed := create.Catalog.Seeds[0]
-		seed.Check = protowire.AppendBytes(protowire.AppendTag(seed.Check, 1000, protowire.BytesType), make([]byte, consensus.MaxCommandBytes))
+		seed.Check = protowire.AppendBytes(protowire.AppendTag(seed.Check, 1000, protowire.BytesType),
+			make([]byte, consensus.MaxCommandBytes))
 		require.NoError(t, c.getCoordinator(1).Catalog.Replicate(c.ctx, batch, 0, control.Voters))
 		require.Value(c.getCoordinator(1).Ledger.Propose(c.ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: create}}))
 
@@ -37,6 +38,7 @@ func TestCatalogThatExceedsRaftEntryIsCreatedAndPublished(t *testing.T) {
 		c.flushEpoch(2)
 		published := c.getCoordinator(2).Ledger.GetView()
 		require.True(t, published.Counters.Applied == 1 && proto.Size(published.Catalog) > consensus.MaxCommandBytes,
-			"%d updates are applied in a catalog of %d bytes, expected 1 in more than a Raft entry", published.Counters.Applied, proto.Size(published.Catalog))
+			"%d updates are applied in a catalog of %d bytes, expected 1 in more than a Raft entry",
+			published.Counters.Applied, proto.Size(published.Catalog))
 	})
 }

@@ -31,11 +31,15 @@ func startLargeModelCluster(t *testing.T) *largeModelCluster {
 	c := &largeModelCluster{testCluster: newCluster(t, 8)}
 	c.formatNodes()
 	c.startNodes()
-	spec := client.TaskSpec{Parameters: client.Parameters{"w": slices.Repeat([]float32{1}, largeParameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
+	spec := client.TaskSpec{Parameters: client.Parameters{
+		"w": slices.Repeat([]float32{1}, largeParameterCount),
+	}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
 	var err error
 	c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, require.Value(client.EncodeTask(spec)), api.WithAudit)
 	require.NoError(t, err)
-	c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true,"grouping":{"min_release_clients":1}}`)})
+	c.applyOperation(api.Operation{
+		Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true,"grouping":{"min_release_clients":1}}`),
+	})
 	return c
 }
 
@@ -43,7 +47,8 @@ func startLargeModelCluster(t *testing.T) *largeModelCluster {
 func (c *largeModelCluster) releaseModel() uint64 {
 	var builder tensor.Builder
 	builder.AddTensor(require.Value(tensor.Parse(encodeBody(c.community, -1))).Tensors[0])
-	builder.AddFloats("w", []int{largeParameterCount}, slices.Repeat([]float32{1, 0.3 - float32(c.community)}, largeParameterCount/2), tensor.I8)
+	builder.AddFloats("w", []int{largeParameterCount},
+		slices.Repeat([]float32{1, 0.3 - float32(c.community)}, largeParameterCount/2), tensor.I8)
 	request := c.prepareUpload(1, c.community, c.releaseCount)
 	request.Body, c.releaseCount = builder.Encode(), c.releaseCount+1
 	group := c.sendUpload(1, request).Group
@@ -80,7 +85,8 @@ func (c *largeModelCluster) measureBlobs(ids ...uint64) (meanModelCount float64)
 			options.DataDirectory = options.getTaskPath(c.nodes[id].findLocalTask(c.taskName).NamedTask)
 		}
 		fileBytes, liveBytes := storetest.CountFileBytes(options.FS, options.getPath(blobDirectory)), c.getCoordinator(id).Capacity.Blobs.GetSpace().LiveBytes
-		require.True(c, float64(fileBytes)*(1-blob.MaxGarbageFraction) <= float64(liveBytes), "node %d has %d bytes in files, and %d are live", id, fileBytes, liveBytes)
+		require.True(c, float64(fileBytes)*(1-blob.MaxGarbageFraction) <= float64(liveBytes),
+			"node %d has %d bytes in files, and %d are live", id, fileBytes, liveBytes)
 		meanModelCount += float64(liveBytes) / float64(4*largeParameterCount*len(ids))
 	}
 	return meanModelCount
@@ -199,7 +205,9 @@ func TestRollbackOfMergeRestoresBothModels(t *testing.T) {
 		c.listCheckpoints(groups[0])
 		c.applyOperation(api.Operation{Type: api.EventRollback, Group: groups[0], Version: merge.Version})
 		for community, expected := range models {
-			reply, err := c.getCoordinator(2).CheckIn(c.ctx, api.CheckInRequest{ClientID: "phone", TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(community, -1)})
+			reply, err := c.getCoordinator(2).CheckIn(c.ctx, api.CheckInRequest{
+				ClientID: "phone", TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(community, -1),
+			})
 			if !slices.Equal(c.decodeModel(reply.Model, err), expected) {
 				t.Errorf("community %d gets another model than before the merge", community)
 			}
@@ -223,7 +231,8 @@ func TestCheckpointSurvivesAMinorityLossAfterRemovals(t *testing.T) {
 		for id := uint64(1); id <= 3; id++ {
 			c.startNode(id)
 		}
-		require.WaitUntil(t, 5*time.Minute, "both nodes serve", func() bool { return c.nodes[1].CheckReady() == nil && c.nodes[2].CheckReady() == nil })
+		require.WaitUntil(t, 5*time.Minute, "both nodes serve",
+			func() bool { return c.nodes[1].CheckReady() == nil && c.nodes[2].CheckReady() == nil })
 		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: checkpoint.Version})
 		if !slices.Equal(c.readServedModel(group), expected) {
 			t.Error("the rollback serves other values than the checkpoint's")

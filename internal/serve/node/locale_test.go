@@ -54,7 +54,9 @@ func TestLocaleSelectsTheModelOfAClientWithoutData(t *testing.T) {
 		c.stopNodes()
 		c.startNodes()
 		c.expectLocales(german, api.LocaleShare{Locale: "de-CH", Share: 0.8})
-		for locale, expected := range map[string]uint64{"de-CH": german, "de-LI": german, "de": german, "en-GB": english, "rm-CH": english, "": english} {
+		for locale, expected := range map[string]uint64{
+			"de-CH": german, "de-LI": german, "de": german, "en-GB": english, "rm-CH": english, "": english,
+		} {
 			if actual := c.checkInWithLocale("new", locale, nil).Group; actual != expected || english == german {
 				c.Errorf("locale %q selects group %d, expected %d", locale, actual, expected)
 			}

@@ -75,14 +75,17 @@ func TestDiscardPrecedesPendingRollback(t *testing.T) {
 		c.contributeUpdate(1, 0, 2)
 		rollbackResult := make(chan error, 1)
 		go func() {
-			_, err := c.getCoordinator(1).Operate(c.ctx, api.Operation{Type: api.EventRollback, Group: group, Version: checkpoints[len(checkpoints)-1].Version})
+			_, err := c.getCoordinator(1).Operate(c.ctx, api.Operation{
+				Type: api.EventRollback, Group: group, Version: checkpoints[len(checkpoints)-1].Version,
+			})
 			rollbackResult <- err
 		}()
 		time.Sleep(time.Second)
 		discard := c.applyOperation(api.Operation{Type: api.EventDiscard, Version: epoch})
 		require.NoError(c, <-rollbackResult)
 		events := require.Value(c.getCoordinator(1).ListEvents(c.ctx, api.EventQuery{After: discard.Sequence, Limit: 1})).Events
-		require.True(c, events[0].Type == api.EventRollback && events[0].Version > epoch, "%+v follows the discard of epoch %d", events[0], epoch)
+		require.True(c, events[0].Type == api.EventRollback && events[0].Version > epoch,
+			"%+v follows the discard of epoch %d", events[0], epoch)
 		c.contributeUpdate(1, 0, 11)
 		c.flushEpoch(1)
 		c.expectMarkers(1, group, 11)

@@ -45,6 +45,7 @@ func TestDiscardDropsCheckpointWithLostCentroid(t *testing.T) {
 		c.restartWithoutBlob(c.getCoordinator(1).Ledger.GetView().FindSeed(group).Centroid)
 		c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).Ledger.GetView().Catalog.Version + 1})
 		require.NoError(c, c.tryBackup())
-		require.ErrorContains(c, c.tryOperation(api.Operation{Type: api.EventRollback, Group: group, Version: merge.Version}), "no checkpoint")
+		require.ErrorContains(c,
+			c.tryOperation(api.Operation{Type: api.EventRollback, Group: group, Version: merge.Version}), "no checkpoint")
 	})
 }

@@ -131,9 +131,12 @@ func TestOneDiscardRecoversFromLossOfAnyBlobs(t *testing.T) {
 					}
 					c.requireVectorKinds(group, scenario.kinds)
 					digests := c.listGroupDigests(group)
-					require.True(c, len(digests) <= maxBlobCount, "group %d has %d blobs, expected at most %d", group, len(digests), maxBlobCount)
+					require.True(c, len(digests) <= maxBlobCount,
+						"group %d has %d blobs, expected at most %d", group, len(digests), maxBlobCount)
 					if caseIndex >= maxBlobCount {
-						random.Shuffle(len(digests), func(left, right int) { digests[left], digests[right] = digests[right], digests[left] })
+						random.Shuffle(len(digests), func(left, right int) {
+							digests[left], digests[right] = digests[right], digests[left]
+						})
 						c.checkRecovery(group, digests[random.IntN(len(digests)):], random)
 					} else if caseIndex < uint64(len(digests)) {
 						c.checkRecovery(group, digests[caseIndex:][:1], random)
@@ -223,7 +226,8 @@ func (c *testCluster) checkRecovery(group uint64, lost []blob.Digest, random *ra
 	}
 	require.NoError(c, c.tryBackup())
 	record, counters := getView().FindSeed(group), getView().Counters
-	require.True(c, record.BufferedUpdateCount == 0 && record.RemovedUpdateCount == expectedRemovedCount && counters.Applied == counters.Accepted,
+	require.True(c, record.BufferedUpdateCount == 0 &&
+		record.RemovedUpdateCount == expectedRemovedCount && counters.Applied == counters.Accepted,
 		"%d updates are buffered, %d removed and %d of %d applied, expected 0, %d and all",
 		record.BufferedUpdateCount, record.RemovedUpdateCount, counters.Applied, counters.Accepted, expectedRemovedCount)
 }

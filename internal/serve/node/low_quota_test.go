@@ -18,7 +18,9 @@ func TestLowUpdateQuotaLimitsConcurrentSenders(t *testing.T) {
 		for index := range senderCount {
 			clientID := fmt.Sprint("sender", index)
 			reply := c.checkInWithLocale(clientID, "", encodeBody(0, -1))
-			requests = append(requests, api.UploadRequest{ClientID: clientID, Sequence: 1, Ticket: reply.Ticket, ExampleCount: 1, Body: encodeBody(0, 0)})
+			requests = append(requests, api.UploadRequest{
+				ClientID: clientID, Sequence: 1, Ticket: reply.Ticket, ExampleCount: 1, Body: encodeBody(0, 0),
+			})
 		}
 		time.Sleep(2 * time.Second)
 		for id := range c.nodes {
@@ -38,7 +40,8 @@ func TestLowUpdateQuotaLimitsConcurrentSenders(t *testing.T) {
 		}
 		// One upload of each sender can be admitted before the first is counted.
 		count, maxCount := c.getCoordinator(1).GetStatus().AcceptedUpdateCount, uint64(updatesPerSecond*(secondCount+2)+senderCount)
-		require.True(c, count >= secondCount && count < senderCount*secondCount, "%d updates were accepted, expected some receipts and some refusals", count)
+		require.True(c, count >= secondCount && count < senderCount*secondCount,
+			"%d updates were accepted, expected some receipts and some refusals", count)
 		require.True(c, count <= maxCount, "%d updates were accepted, expected at most %d", count, maxCount)
 	})
 }

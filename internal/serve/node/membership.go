@@ -44,7 +44,8 @@ func (n *Node) ensureBlobs(ctx context.Context, goal blob.Goal) error {
 func (n *Node) prepareToReconfigure(ctx context.Context) error {
 	for _, task := range n.listOpenTasks() {
 		if _, isStalled := task.epochs.CheckProgress(); isStalled {
-			return fmt.Errorf("%w: task %q is stalled; resolve that first, or remove a dead node with --lost", consensus.ErrCannotPrepare, task.Name)
+			return fmt.Errorf("%w: task %q is stalled; resolve that first, or remove a dead node with --lost",
+				consensus.ErrCannotPrepare, task.Name)
 		}
 	}
 	if err := n.runOnAllTasks(ctx, (*runningTask).publishEarlierPayloads); err != nil {

@@ -71,7 +71,8 @@ func TestNodeThatReturnsAfterMigrationReachesTheSameState(t *testing.T) {
 				c.expectFixture(readManifest(release))
 				c.startSomeNodes(lateID)
 				for id := range c.nodes {
-					require.True(c, maps.Equal(c.dumpLedger(id), c.dumpLedger(1)), "%s: the state of node %d differs from that of node 1", release, id)
+					require.True(c, maps.Equal(c.dumpLedger(id), c.dumpLedger(1)),
+						"%s: the state of node %d differs from that of node 1", release, id)
 				}
 				c.contributeUpdate(lateID, 0, 21)
 				c.flushEpoch(lateID)
@@ -196,7 +197,8 @@ func TestTaskWithLostBufferRecoversAfterMigration(t *testing.T) {
 			require.NoError(c, c.tryFlush(api.FlushRequest{}))
 			require.NoError(c, c.tryBackup())
 			removedCount := c.getCoordinator(1).Ledger.GetView().FindSeed(group).RemovedUpdateCount
-			require.True(c, removedCount == 1, "%s: the group has %d removed updates, expected the one of its buffer", release, removedCount)
+			require.True(c, removedCount == 1,
+				"%s: the group has %d removed updates, expected the one of its buffer", release, removedCount)
 		})
 	}
 }
@@ -229,6 +231,7 @@ func TestMigratedCheckpointsSurviveRollbackErasureAndRestore(t *testing.T) {
 		// The merged group had the clients of community 0, and had released the even updates below 10.
 		group := restored.contributeUpdate(1, 0, 21).Group
 		model := restored.readServedModel(group)
-		require.True(c, group != merge.Successor && model[2] > 0 && model[1] == 0, "community 0 has group %d with the model %v", group, model)
+		require.True(c, group != merge.Successor && model[2] > 0 && model[1] == 0,
+			"community 0 has group %d with the model %v", group, model)
 	})
 }

@@ -26,7 +26,9 @@ func TestLargeTaskSurvivesBackupAndRestart(t *testing.T) {
 		data := tensor.EncodeFloats(tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), 9<<18, 1))
 		original, restored := startCluster(t), startCluster(t)
 		_, _, err := original.getCoordinator(1).CreateTask(original.ctx, require.Value(client.EncodeTask(client.TaskSpec{
-			Parameters: client.Parameters{"w": {0}}, Frozen: map[string]client.Tensor{"base": {DType: "U8", Shape: []int{len(data)}, Data: data}},
+			Parameters: client.Parameters{"w": {0}}, Frozen: map[string]client.Tensor{
+				"base": {DType: "U8", Shape: []int{len(data)}, Data: data},
+			},
 		})))
 		require.NoError(t, err)
 		var backup bytes.Buffer

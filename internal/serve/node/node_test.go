@@ -83,7 +83,8 @@ func TestRollbackUndoesAMerge(t *testing.T) {
 		later, err := c.getCoordinator(3).ListEvents(c.ctx, api.EventQuery{After: rollback.Sequence})
 		require.NoError(c, err)
 		restored := later.Events[0].Child
-		if restored == merged || !slices.Equal(c.readServedModel(restored), mergedModel) || !slices.Equal(c.readServedModel(kept), keptModel) {
+		if restored == merged || !slices.Equal(c.readServedModel(restored), mergedModel) ||
+			!slices.Equal(c.readServedModel(kept), keptModel) {
 			c.Errorf("groups %d and %d do not serve the models from before the merge", kept, restored)
 		}
 		if group := c.contributeUpdate(1, 1, 31).Group; group != restored {

@@ -143,7 +143,8 @@ func TestUpdatesFromADiscardedModelHardlyMoveTheRestoredOne(t *testing.T) {
 		}
 		c.flushEpoch(1)
 		if model := c.readWorkingModel(kept); !(model[0] > 0 && model[0] < model[10]/20) {
-			c.Errorf("an update from the discarded model has the coefficient %v, expected a positive one far below the fresh %v", model[0], model[10])
+			c.Errorf("an update from the discarded model has the coefficient %v, expected a positive one far below the fresh %v",
+				model[0], model[10])
 		}
 	})
 }

@@ -26,7 +26,8 @@ func TestEveryNodeDefersUntilTheIntervalEndsWithoutWriting(t *testing.T) {
 			appliedIndex := c.getCoordinator(1).GetStatus().AppliedIndex
 			for id := range c.nodes {
 				if reply := c.sendAsk(id, 0); reply.Deferral != expected || reply.Group != group || reply.Ticket != "" {
-					c.Errorf("node %d returned group %d with the deferral %q, expected %d with %q", id, reply.Group, reply.Deferral, group, expected)
+					c.Errorf("node %d returned group %d with the deferral %q, expected %d with %q",
+						id, reply.Group, reply.Deferral, group, expected)
 				}
 			}
 			if actual := c.getCoordinator(1).GetStatus().AppliedIndex; actual != appliedIndex {
@@ -47,7 +48,8 @@ func TestPrivateTaskRefusesWhatHasNoNoise(t *testing.T) {
 		c.contributeUpdate(1, 0, 0)
 		time.Sleep(time.Second)
 		for marker, expected := range []api.DeferralReason{api.DeferralPrivacy, ""} {
-			if reply := c.sendAsk(2, marker); reply.Deferral != expected || reply.MetricsTicket+reply.Evaluation.Ticket != "" || reply.SkipsLocal {
+			if reply := c.sendAsk(2, marker); reply.Deferral != expected ||
+				reply.MetricsTicket+reply.Evaluation.Ticket != "" || reply.SkipsLocal {
 				c.Errorf("client %d got %+v, expected the deferral %q and no sampling", marker, reply, expected)
 			}
 		}

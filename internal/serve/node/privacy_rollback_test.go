@@ -47,7 +47,8 @@ func TestPrivateUpdateThatIsAcknowledgedAfterARollbackHasWeight(t *testing.T) {
 				for marker, err := range errs {
 					if err == nil {
 						if receipts[marker].Epoch > event.Version && model[marker] == 0 {
-							c.Errorf("update %d of epoch %d has weight 0 after the rollback of version %d", marker, receipts[marker].Epoch, event.Version)
+							c.Errorf("update %d of epoch %d has weight 0 after the rollback of version %d",
+								marker, receipts[marker].Epoch, event.Version)
 						}
 						continue
 					}

@@ -28,7 +28,9 @@ var isFullPrivacyTest = flag.Bool("privacy.full", false, "run the fault test wit
 
 func encodePrivateTask(parameterCount int, options *api.PrivacyOptions) []byte {
 	return require.Value(client.EncodeTask(client.TaskSpec{
-		Parameters: client.Parameters{"w": make([]float32, parameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize, Privacy: options},
+		Parameters: client.Parameters{"w": make([]float32, parameterCount)}, Options: api.TaskOptions{
+			SignatureSize: testSignatureSize, Privacy: options,
+		},
 	}))
 }
 
@@ -110,7 +112,8 @@ func TestPrivateTaskAcceptsOneUpdateOfAClientInEachWindow(t *testing.T) {
 		}
 		_, err = c.getCoordinator(2).Upload(c.ctx, outdated)
 		c.expectCode(err, api.CodeTicketExpired)
-		if last := c.getCoordinator(2).GetStatus().Privacy; status.SpentEpsilon > 0.3 || last.Window != 124 || last.SpentEpsilon > 3.3 || last.SpentEpsilon < 3.299 {
+		if last := c.getCoordinator(2).GetStatus().Privacy; status.SpentEpsilon > 0.3 ||
+			last.Window != 124 || last.SpentEpsilon > 3.3 || last.SpentEpsilon < 3.299 {
 			c.Errorf("the status went from %+v to %+v, expected epsilon 3.3 at window 124", status, last)
 		}
 	})
@@ -151,17 +154,21 @@ func TestOnlyTheCohortAffectsThePrivateGroups(t *testing.T) {
 		for marker, isCohortMember := range []bool{false, true} {
 			request := c.prepareUpload(1, 0, marker)
 			reply := require.Value(c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{
-				ClientID: request.ClientID, TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(0, -1), IsEvaluator: true, Locale: "de-CH",
+				ClientID: request.ClientID, TaskID: c.task.TaskID, Encoding: api.EncodingF32,
+				Body: encodeBody(0, -1), IsEvaluator: true, Locale: "de-CH",
 			}))
 			request.Ticket, request.IsCohortMember = reply.Ticket, isCohortMember
 			c.sendUpload(1, request)
 			c.flushEpoch(1)
 			isMoved, state := !slices.Equal(readCentroid(), initialCentroid), c.getCoordinator(2).Catalog.GetLoaded().Pool.GetSeed(1).GetState()
-			if isMoved != isCohortMember || (state.Support > 0) != isCohortMember || (len(state.Locales) > 0) != isCohortMember || reply.Evaluation.Ticket != "" {
-				c.Errorf("with isCohortMember %t: isMoved %t, state %v, evaluation ticket %q", isCohortMember, isMoved, state, reply.Evaluation.Ticket)
+			if isMoved != isCohortMember || (state.Support > 0) != isCohortMember ||
+				(len(state.Locales) > 0) != isCohortMember || reply.Evaluation.Ticket != "" {
+				c.Errorf("with isCohortMember %t: isMoved %t, state %v, evaluation ticket %q",
+					isCohortMember, isMoved, state, reply.Evaluation.Ticket)
 			}
 			// The delta is 100 times the clip norm, and its gap of 1 allows the norm 1/2.
-			if working, served := c.readWorkingModel(1)[marker], c.readServedModel(1); working < 0.489 || working > 0.49 || tensor.Dot(served, served) != 0 {
+			if working, served := c.readWorkingModel(1)[marker], c.readServedModel(1); working < 0.489 ||
+				working > 0.49 || tensor.Dot(served, served) != 0 {
 				c.Errorf("the working model has %v and the served one is %v, expected 0.49 and zeros", working, served)
 			}
 		}
@@ -179,7 +186,8 @@ func TestPrivateRestoreSkipsTheWindowsSinceTheBackup(t *testing.T) {
 		_, err := c.uploadWithSequence(1, 0, 1)
 		c.expectCode(err, api.CodeWindowExhausted)
 		c.closeWindows(1)
-		if receipt, status := require.Value(c.uploadWithSequence(1, 0, 1)), c.getCoordinator(1).GetStatus(); receipt.Balance != 0.25 || status.Privacy.Window != 12 {
+		if receipt, status := require.Value(c.uploadWithSequence(1, 0, 1)), c.getCoordinator(1).GetStatus(); receipt.Balance != 0.25 ||
+			status.Privacy.Window != 12 {
 			c.Errorf("the balance is %v in window %d, expected 0.25 in window 12", receipt.Balance, status.Privacy.Window)
 		}
 	})
@@ -243,7 +251,8 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 			uploads.Wait()
 		}
 		mergeGroup := func(observer *sumObserver) {
-			groups := slices.DeleteFunc(require.Value(c.getCoordinator(1).ListGroups(c.ctx)).Groups, func(other api.Group) bool { return other.ID == group.Load() })
+			groups := slices.DeleteFunc(require.Value(c.getCoordinator(1).ListGroups(c.ctx)).Groups,
+				func(other api.Group) bool { return other.ID == group.Load() })
 			pool := c.getCoordinator(1).Catalog.GetLoaded().Pool
 			mergedMass := max(pool.GetSeed(groups[0].ID).GetState().Aggregator.GetMeanMass(), 0)
 			mass := max(pool.GetSeed(group.Load()).GetState().Aggregator.GetMeanMass(), 1)
@@ -280,9 +289,12 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 				// The backup's noise shortens this step by a factor that the observer does not know.
 				model, record := c.readServedModel(group.Load()), c.getCoordinator(1).Ledger.GetView().FindSeed(group.Load())
 				if model[marker] < modelAtBackup[marker]+0.5 || record.ReleasedUpdateCount != receiptCount.Load() {
-					c.Fatalf("the restored task moved marker %d from %v to %v, and released %d of %d updates", marker, modelAtBackup[marker], model[marker], record.ReleasedUpdateCount, receiptCount.Load())
+					c.Fatalf("the restored task moved marker %d from %v to %v, and released %d of %d updates",
+						marker, modelAtBackup[marker], model[marker], record.ReleasedUpdateCount, receiptCount.Load())
 				}
-				observer = &sumObserver{model, require.Value(c.getCoordinator(2).Catalog.GetLoaded().Groups[record.Id].Vectors["velocity"].ReadValues(c.ctx))}
+				observer = &sumObserver{
+					model, require.Value(c.getCoordinator(2).Catalog.GetLoaded().Groups[record.Id].Vectors["velocity"].ReadValues(c.ctx)),
+				}
 				// That factor does not scale the velocity. The noisier sum has about half of the usual weight in it.
 				for index, velocity := range observer.velocity {
 					value := velocity - privateMomentum*velocityAtBackup[index]
@@ -291,8 +303,10 @@ func TestPrivateSumIsReleasedOnceAcrossLeaderChangesMergesAndRestores(t *testing
 					}
 				}
 			}
-			if status, expected := c.getCoordinator(1).GetStatus(), uint64(privateClientCount*(round+1)); receiptCount.Load() != expected || status.AppliedUpdateCount != expected {
-				c.Fatalf("%d updates were acknowledged and %d applied, expected %d", receiptCount.Load(), status.AppliedUpdateCount, expected)
+			if status, expected := c.getCoordinator(1).GetStatus(), uint64(privateClientCount*(round+1)); receiptCount.Load() != expected ||
+				status.AppliedUpdateCount != expected {
+				c.Fatalf("%d updates were acknowledged and %d applied, expected %d",
+					receiptCount.Load(), status.AppliedUpdateCount, expected)
 			}
 		}
 	})

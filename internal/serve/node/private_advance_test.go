@@ -24,7 +24,8 @@ func TestPrivateRestoreKeepsWindowsThatDeletedTaskAdvanced(t *testing.T) {
 			require.NoError(c, c.nodes[1].DeleteTask(c.ctx, named.taskName))
 			require.Value(c.nodes[1].RestoreTask(c.ctx, named.taskName, bytes.NewReader(backup)))
 			restoredWindow := named.getCoordinator(1).Ledger.GetView().Control.Task.Windows.RestoredWindow
-			require.True(c, usedWindow == 6 && restoredWindow == 6, "the deleted task used window %d, and the restore skips to %d; expected 6", usedWindow, restoredWindow)
+			require.True(c, usedWindow == 6 && restoredWindow == 6,
+				"the deleted task used window %d, and the restore skips to %d; expected 6", usedWindow, restoredWindow)
 		}
 	})
 }

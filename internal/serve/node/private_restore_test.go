@@ -26,8 +26,10 @@ func TestPrivateRestoreKeepsAcknowledgedUpdates(t *testing.T) {
 				c.closeWindows(1)
 				c.flushEpoch(1)
 				record, model := c.getCoordinator(1).Ledger.GetView().FindSeed(group), c.readServedModel(group)
-				require.True(c, record.ReleasedUpdateCount == privateClientCount, "%d updates are released, expected %d", record.ReleasedUpdateCount, privateClientCount)
-				require.True(c, slices.Min(model[:privateClientCount]) > slices.Max(model[privateClientCount:]), "the model is %v, expected every mark above the noise", model)
+				require.True(c, record.ReleasedUpdateCount == privateClientCount,
+					"%d updates are released, expected %d", record.ReleasedUpdateCount, privateClientCount)
+				require.True(c, slices.Min(model[:privateClientCount]) > slices.Max(model[privateClientCount:]),
+					"the model is %v, expected every mark above the noise", model)
 			})
 		})
 	}
@@ -42,7 +44,8 @@ func TestPrivateRestoreReopensNoWindowOfTheOriginal(t *testing.T) {
 		c.contributeUpdate(1, 0, 0)
 		usedWindow := c.getCoordinator(1).Ledger.GetView().GetOpenWindow()
 		restored := c.replaceFromBackup(backup).getCoordinator(1).Ledger.GetView().Control.Task.Windows
-		require.True(c, usedWindow == 2 && restored.RestoredWindow == 2, "the original used window %d, and the restore skips to %d; expected 2", usedWindow, restored.RestoredWindow)
+		require.True(c, usedWindow == 2 && restored.RestoredWindow == 2,
+			"the original used window %d, and the restore skips to %d; expected 2", usedWindow, restored.RestoredWindow)
 	})
 }
 

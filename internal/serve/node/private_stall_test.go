@@ -15,7 +15,8 @@ func TestPrivateWindowStaysOpenWhileReleaseFails(t *testing.T) {
 	runWithSmallDisks(t, func(c *smallDiskCluster) {
 		private := c.selectTask(privateTaskName)
 		var err error
-		private.task, _, err = c.nodes[1].CreateTask(c.ctx, privateTaskName, encodePrivateTask(testParameterCount, &api.PrivacyOptions{ClipNorm: 1, WindowSeconds: windowSeconds}))
+		private.task, _, err = c.nodes[1].CreateTask(c.ctx, privateTaskName,
+			encodePrivateTask(testParameterCount, &api.PrivacyOptions{ClipNorm: 1, WindowSeconds: windowSeconds}))
 		require.NoError(c, err)
 		group := private.contributeUpdate(1, 0, 0).Group
 		private.closeWindows(1)
@@ -32,11 +33,13 @@ func TestPrivateWindowStaysOpenWhileReleaseFails(t *testing.T) {
 		}
 		setBlobsFailing(true)
 		window, releasedCount := runEpoch()
-		require.True(c, window == 2 && releasedCount == 0, "window %d is open and %d updates are released, expected 2 and 0", window, releasedCount)
+		require.True(c, window == 2 && releasedCount == 0,
+			"window %d is open and %d updates are released, expected 2 and 0", window, releasedCount)
 		setBlobsFailing(false)
 		runEpoch()
 		window, releasedCount = runEpoch()
-		require.True(c, window > 2 && releasedCount == 1, "window %d is open and %d updates are released, expected a later one and 1", window, releasedCount)
+		require.True(c, window > 2 && releasedCount == 1,
+			"window %d is open and %d updates are released, expected a later one and 1", window, releasedCount)
 	})
 }
 
@@ -44,7 +47,8 @@ func TestAdvanceStallsNoPrivateTaskWhoseReleaseFails(t *testing.T) {
 	runWithSmallDisks(t, func(c *smallDiskCluster) {
 		private := c.selectTask(privateTaskName)
 		var err error
-		private.task, _, err = c.nodes[1].CreateTask(c.ctx, privateTaskName, encodePrivateTask(testParameterCount, &api.PrivacyOptions{ClipNorm: 1}))
+		private.task, _, err = c.nodes[1].CreateTask(c.ctx, privateTaskName,
+			encodePrivateTask(testParameterCount, &api.PrivacyOptions{ClipNorm: 1}))
 		require.NoError(c, err)
 		group := private.contributeUpdate(1, 0, 0).Group
 		private.closeWindows(1)
@@ -62,6 +66,7 @@ func TestAdvanceStallsNoPrivateTaskWhoseReleaseFails(t *testing.T) {
 		private.closeWindows(1)
 		view := private.getCoordinator(1).Ledger.GetView()
 		window, releasedCount := view.GetOpenWindow(), view.FindSeed(group).ReleasedUpdateCount
-		require.True(c, window == 3 && releasedCount == 1, "window %d is open and %d updates are released, expected 3 and 1", window, releasedCount)
+		require.True(c, window == 3 && releasedCount == 1,
+			"window %d is open and %d updates are released, expected 3 and 1", window, releasedCount)
 	})
 }

@@ -14,7 +14,8 @@ func (c *testCluster) expectQueriedReceipt(sequence uint64, declaredDigest uint3
 	for nodeID := range c.nodes {
 		query := api.UploadRequest{ClientID: "client0", Sequence: sequence, DeclaredDigest: declaredDigest}
 		receipt := require.Value(c.getCoordinator(nodeID).FindReceipt(c.ctx, query))
-		require.True(c, (receipt != nil) == isExpected, "node %d has the receipt %+v for sequence %d and digest %d", nodeID, receipt, sequence, declaredDigest)
+		require.True(c, (receipt != nil) == isExpected,
+			"node %d has the receipt %+v for sequence %d and digest %d", nodeID, receipt, sequence, declaredDigest)
 	}
 }
 

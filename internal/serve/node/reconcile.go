@@ -121,7 +121,8 @@ func (n *Node) reconcileTasks(ctx context.Context, peerLists ...*ledgerpb.TaskLi
 	stored, err := n.options.listStoredTasks()
 	errs, previous := []error{err}, *n.namedTasks.Load()
 	for _, record := range stored {
-		if slices.ContainsFunc(append(peerLists, list), func(proof *ledgerpb.TaskList) bool { return ledger.IsTaskDeleted(proof, record.Number) }) {
+		if slices.ContainsFunc(append(peerLists, list),
+			func(proof *ledgerpb.TaskList) bool { return ledger.IsTaskDeleted(proof, record.Number) }) {
 			n.deletedTaskNumbers[record.Number] = true
 		}
 	}
@@ -139,7 +140,8 @@ func (n *Node) reconcileTasks(ctx context.Context, peerLists ...*ledgerpb.TaskLi
 		if n.deletedTaskNumbers[record.Number] {
 			n.options.Logger.Info("removing the files of a deleted task", "task", record.Name)
 			errs = append(errs, n.options.FS.RemoveAll(n.options.getTaskPath(record)))
-		} else if n.findOpenTask(record) == nil && !slices.ContainsFunc(closed, func(other *ledgerpb.NamedTask) bool { return other.Number == record.Number }) {
+		} else if n.findOpenTask(record) == nil &&
+			!slices.ContainsFunc(closed, func(other *ledgerpb.NamedTask) bool { return other.Number == record.Number }) {
 			closed = append(closed, record)
 		}
 	}

@@ -20,7 +20,8 @@ func TestFirstRequestDoesNotEncodeCompressedReference(t *testing.T) {
 		for index := range parameters {
 			parameters[index] = random.Float32()
 		}
-		_, _, err := c.nodes[1].CreateTask(c.ctx, c.taskName, require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": parameters}})))
+		_, _, err := c.nodes[1].CreateTask(c.ctx, c.taskName,
+			require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": parameters}})))
 		require.NoError(t, err)
 		// The simulated clock advances only after any background encoding has ended.
 		time.Sleep(startupDuration)
@@ -34,7 +35,9 @@ func TestFirstRequestDoesNotEncodeCompressedReference(t *testing.T) {
 		}
 		firstBytes, bodyBytes := measureRequest()
 		secondBytes, _ := measureRequest()
-		require.True(t, secondBytes < bodyBytes, "the second request allocates %d bytes, expected less than the body's %d", secondBytes, bodyBytes)
-		require.True(t, firstBytes < bodyBytes, "the first request allocates %d bytes and the second %d, expected less than the body's %d", firstBytes, secondBytes, bodyBytes)
+		require.True(t, secondBytes < bodyBytes,
+			"the second request allocates %d bytes, expected less than the body's %d", secondBytes, bodyBytes)
+		require.True(t, firstBytes < bodyBytes,
+			"the first request allocates %d bytes and the second %d, expected less than the body's %d", firstBytes, secondBytes, bodyBytes)
 	})
 }

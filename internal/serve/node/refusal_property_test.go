@@ -62,7 +62,9 @@ func (c *testCluster) prepareWrites(index int) []checkedWrite {
 		{"erasure", func(ctx context.Context, node *Node) error { return node.EraseClient(ctx, erased.ClientID) },
 			func() bool { return hasNoReceipt(erased.ClientID) }},
 		{"block", func(ctx context.Context, node *Node) error { return node.SetClientBlocked(ctx, blockedID, true) }, func() bool {
-			_, err := c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{ClientID: blockedID, TaskID: c.task.TaskID, Encoding: api.EncodingF32})
+			_, err := c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{
+				ClientID: blockedID, TaskID: c.task.TaskID, Encoding: api.EncodingF32,
+			})
 			return client.HasCode(err, api.CodeClientBlocked)
 		}},
 		{"operation", useTask(func(ctx context.Context, coordinator server.Coordinator) error {

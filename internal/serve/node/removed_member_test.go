@@ -22,7 +22,9 @@ func TestRemovedMemberCanNeitherReadNorChangeData(t *testing.T) {
 		require.NoError(c, c.getCoordinator(1).RemoveMember(c.ctx, 3))
 		c.stopNode(3)
 		options := c.options[3]
-		removed := require.Value(transport.New(transport.Options{ClusterID: options.ClusterID, NodeID: 3, ListenAddress: options.PeerListenAddress, Network: options.Network}))
+		removed := require.Value(transport.New(transport.Options{
+			ClusterID: options.ClusterID, NodeID: 3, ListenAddress: options.PeerListenAddress, Network: options.Network,
+		}))
 		defer removed.Close()
 		removed.SetPeers(options.Peers)
 		require.NoError(c, removed.Start())
@@ -36,13 +38,17 @@ func TestRemovedMemberCanNeitherReadNorChangeData(t *testing.T) {
 func (c *testCluster) expectAllMethodsRefused(caller *transport.Transport, expected string) {
 	const forgedTerm = 1000
 	for _, method := range []transport.Method{
-		methodGetTaskList, methodEnsureBlobs, {Name: "consensus.v1.poll"}, {Name: "consensus.v1.change"}, {Name: "consensus.v1.snapshot", Bulk: true},
+		methodGetTaskList, methodEnsureBlobs, {Name: "consensus.v1.poll"}, {Name: "consensus.v1.change"}, {
+			Name: "consensus.v1.snapshot", Bulk: true,
+		},
 	} {
 		_, err := caller.Call(c.ctx, 1, method, nil)
 		require.ErrorIs(c, err, transport.ErrUnreachable)
 		require.ErrorContains(c, err, expected)
 	}
-	message := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(3<<40 | 1)), To: new(uint64(1<<40 | 1)), Term: new(uint64(forgedTerm))}
+	message := &raftpb.Message{
+		Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(3<<40 | 1)), To: new(uint64(1<<40 | 1)), Term: new(uint64(forgedTerm)),
+	}
 	envelope := &wire.Envelope{IncarnationNumber: math.MaxUint64, Messages: [][]byte{require.Value(proto.Marshal(message))}}
 	caller.Send(1, transport.Method{Name: "consensus.v1.raft"}, require.Value(proto.Marshal(envelope)))
 	time.Sleep(5 * time.Second)

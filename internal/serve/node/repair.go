@@ -61,7 +61,8 @@ func (n *Node) repairAfterRemovals(ctx context.Context) {
 	}
 }
 
-// replaceLostPayloads is publishEarlierPayloads. A stall can last until an operator acts, so the node meanwhile copies the waiting payloads.
+// replaceLostPayloads is publishEarlierPayloads.
+// A stall can last until an operator acts, so the node meanwhile copies the waiting payloads.
 func (t *runningTask) replaceLostPayloads(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var copying sync.WaitGroup
@@ -83,7 +84,9 @@ func (t *runningTask) copyUnpublishedPayloads(ctx context.Context) error {
 		return err
 	}
 	var keys []payload.Key
-	err = ledger.ScanUnpublishedUpdates(snapshot, func(_ uint64, update *ledgerpb.Update) { keys = append(keys, catalog.GetPayloadKey(update)) })
+	err = ledger.ScanUnpublishedUpdates(snapshot, func(_ uint64, update *ledgerpb.Update) {
+		keys = append(keys, catalog.GetPayloadKey(update))
+	})
 	if err := errors.Join(err, snapshot.Close()); err != nil {
 		return err
 	}

@@ -104,7 +104,8 @@ func checkProbeNamesSlowNode(t *testing.T, probingNodeID uint64) {
 		c.contributeUpdate(1, 0, 0)
 		reason := getIngressReason()
 		isSlow.Store(false)
-		require.True(c, strings.Contains(reason, "nodes [3] lack payload fragments"), "the reason is %q, expected it to name node 3", reason)
+		require.True(c, strings.Contains(reason, "nodes [3] lack payload fragments"),
+			"the reason is %q, expected it to name node 3", reason)
 		time.Sleep(syncDelay)
 		reason = getIngressReason()
 		require.True(c, reason == "", "the reason is %q after the sync of node 3, expected none", reason)

@@ -34,7 +34,8 @@ func (c *testCluster) tryReplace(backup []byte, interleave func()) (api.Event, e
 		interleave()
 		return 0, io.EOF
 	})
-	return c.nodes[1].ReplaceTask(c.ctx, c.taskName, io.MultiReader(bytes.NewReader(backup[:lastIndex]), pause, bytes.NewReader(backup[lastIndex:])))
+	return c.nodes[1].ReplaceTask(c.ctx, c.taskName,
+		io.MultiReader(bytes.NewReader(backup[:lastIndex]), pause, bytes.NewReader(backup[lastIndex:])))
 }
 
 type readerFunc func([]byte) (int, error)
@@ -47,7 +48,8 @@ func (c *testCluster) replaceTask(backup []byte, expectedRemovedCount int) api.E
 	require.NoError(c, err)
 	var evidence map[string]any
 	require.NoError(c, json.Unmarshal(event.Evidence, &evidence))
-	require.True(c, evidence["removed_update_count"] == float64(expectedRemovedCount), "the evidence is %s, expected %d removed updates", event.Evidence, expectedRemovedCount)
+	require.True(c, evidence["removed_update_count"] == float64(expectedRemovedCount),
+		"the evidence is %s, expected %d removed updates", event.Evidence, expectedRemovedCount)
 	return event
 }
 
@@ -81,29 +83,34 @@ func TestReplaceRestoresGroupsAndKeepsClientsAndEvents(t *testing.T) {
 		c.stopNodes()
 		c.startNodes()
 		actualEvents := c.readPublishedContent().Events
-		require.True(c, len(actualEvents) == len(events)+1 && actualEvents[merge.Sequence-1].Type == api.EventMerge && event.Version > merge.Version,
+		require.True(c, len(actualEvents) == len(events)+1 &&
+			actualEvents[merge.Sequence-1].Type == api.EventMerge && event.Version > merge.Version,
 			"the events are %+v, expected the %d earlier ones and one restore", actualEvents, len(events))
 		require.True(c, slices.Equal(c.readServedModel(kept), keptModel), "group %d does not serve the backup's model", kept)
 		returned := require.Value(c.getCoordinator(2).GetGroupHistory(c.ctx, merged)).RestoredAs
-		require.True(c, returned.Name == "dialect" && returned.ShortID == "r1.1" && c.findLiveGroup(kept).Name == "", "the merged group returned as %+v", returned)
+		require.True(c, returned.Name == "dialect" && returned.ShortID == "r1.1" && c.findLiveGroup(kept).Name == "",
+			"the merged group returned as %+v", returned)
 		c.expectMarkers(1, returned.ID, 6)
 		require.True(c, require.Value(c.getCoordinator(3).GetSettings(c.ctx)).Quota == api.Quota{}, "the settings are not the backup's")
 		c.expectBlock("blocked", true)
 		c.expectBlock("unblocked", false)
 
 		offer := c.checkInWithIncumbent(incumbent)
-		require.True(c, offer.IsIncumbentWithdrawn && !c.checkInWithIncumbent(offer.Entry).IsIncumbentWithdrawn, "the offer for entry %q is %+v", incumbent, offer)
+		require.True(c, offer.IsIncumbentWithdrawn && !c.checkInWithIncumbent(offer.Entry).IsIncumbentWithdrawn,
+			"the offer for entry %q is %+v", incumbent, offer)
 		require.True(c, c.sendUpload(3, unpublished).Duplicate, "a removed update was accepted again")
 		c.sendUpload(3, late)
 		c.contributeUpdate(1, 0, 15)
 		c.expectMarkers(2, kept, 0, 1, 2, 3, 4, 5, 14, 15)
 		model := c.readWorkingModel(kept)
-		require.True(c, model[14] < model[15]/1000, "an update from a withdrawn model has the coefficient %v, and a fresh one %v", model[14], model[15])
+		require.True(c, model[14] < model[15]/1000,
+			"an update from a withdrawn model has the coefficient %v, and a fresh one %v", model[14], model[15])
 
 		// The group that returned is not in the backup under its new ID.
 		c.replaceTask(backup, 2)
 		successor := require.Value(c.getCoordinator(2).GetGroupModel(c.ctx, returned.ID, api.EncodingF32)).Group
-		require.True(c, successor != returned.ID && c.findLiveGroup(successor).Name == "dialect", "group %d is redirected to %d", returned.ID, successor)
+		require.True(c, successor != returned.ID && c.findLiveGroup(successor).Name == "dialect",
+			"group %d is redirected to %d", returned.ID, successor)
 	})
 }
 
@@ -161,7 +168,8 @@ func TestReplaceRepeatsErasures(t *testing.T) {
 				stored = append(stored, tensor.EncodeFloats(seed.Centroid)...)
 			}
 			for _, pattern := range patterns {
-				require.True(c, bytes.Contains(backup, pattern) && !bytes.Contains(stored, pattern), "the restore has brought back %x", pattern)
+				require.True(c, bytes.Contains(backup, pattern) && !bytes.Contains(stored, pattern),
+					"the restore has brought back %x", pattern)
 			}
 		})
 	}
@@ -215,7 +223,8 @@ func TestReplaceTakesTheBackupOfAnotherCluster(t *testing.T) {
 		c.expectBlock("blocked", false)
 
 		event := c.replaceTask(backup, 1)
-		require.True(t, event.Version > version && event.TaskTimeSeconds >= 3600, "the event is %+v, expected it after the backup's version and time", event)
+		require.True(t, event.Version > version && event.TaskTimeSeconds >= 3600,
+			"the event is %+v, expected it after the backup's version and time", event)
 		c.expectBlock("blocked", true)
 		require.True(t, c.sendUpload(2, resent).Duplicate, "an update of the backup was accepted again")
 		c.expectMarkers(3, c.contributeUpdate(1, 0, 21).Group, 20, 21)
@@ -230,7 +239,8 @@ func TestReplaceRetiresNoGroupForTheTimeSinceTheBackup(t *testing.T) {
 		c.replaceTask(backup, 0)
 		c.flushEpoch(1)
 		actual := c.findLiveGroup(group)
-		require.True(c, actual.IdleSeconds < 60 && actual.Support > 0.99*expected.Support, "the group is %+v, expected %+v", actual, expected)
+		require.True(c, actual.IdleSeconds < 60 && actual.Support > 0.99*expected.Support,
+			"the group is %+v, expected %+v", actual, expected)
 	})
 }
 
@@ -244,7 +254,8 @@ func TestPrivateReplaceKeepsSpentWindows(t *testing.T) {
 		c.replaceTask(backup, 1)
 		c.flushEpoch(1)
 		actual := *c.getCoordinator(1).GetStatus().Privacy
-		require.True(c, actual.Window == expected.Window && actual.SpentEpsilon == expected.SpentEpsilon, "the budget is %+v, expected %+v", actual, expected)
+		require.True(c, actual.Window == expected.Window && actual.SpentEpsilon == expected.SpentEpsilon,
+			"the budget is %+v, expected %+v", actual, expected)
 		// The open sum has the update of client 0 again.
 		for marker := range 2 {
 			_, err := c.uploadWithSequence(2, marker, 2)
@@ -269,8 +280,10 @@ func TestReplaceRetainsItsBlobsUntilItEnds(t *testing.T) {
 				for marker := range 6 {
 					request := c.prepareUpload(1, 0, marker)
 					var builder tensor.Builder
-					builder.AddFloats(api.SignatureTensor, []int{testSignatureSize}, slices.Repeat([]float32{1}, testSignatureSize), tensor.F32)
-					builder.AddFloats("w", []int{parameterCount}, tensor.DrawNormal(rand.New(rand.NewPCG(sequence, uint64(marker))), parameterCount, 1), tensor.F32)
+					builder.AddFloats(api.SignatureTensor, []int{testSignatureSize},
+						slices.Repeat([]float32{1}, testSignatureSize), tensor.F32)
+					builder.AddFloats("w", []int{parameterCount},
+						tensor.DrawNormal(rand.New(rand.NewPCG(sequence, uint64(marker))), parameterCount, 1), tensor.F32)
 					request.Sequence, request.Body = sequence, builder.Encode()
 					c.sendUpload(1, request)
 				}
@@ -290,7 +303,8 @@ func TestReplaceRetainsItsBlobsUntilItEnds(t *testing.T) {
 		})
 		c.expectCode(err, api.CodeMalformedBody)
 		time.Sleep(30 * time.Second)
-		require.True(t, countBlobBytes() == idleBytes && pausedBytes > idleBytes, "the blobs take %d bytes, %d during the failed restore and %d before", countBlobBytes(), pausedBytes, idleBytes)
+		require.True(t, countBlobBytes() == idleBytes && pausedBytes > idleBytes,
+			"the blobs take %d bytes, %d during the failed restore and %d before", countBlobBytes(), pausedBytes, idleBytes)
 
 		require.Value(c.tryReplace(backup, func() {
 			_, err := c.nodes[2].ReplaceTask(c.ctx, c.taskName, bytes.NewReader(backup))
@@ -302,7 +316,8 @@ func TestReplaceRetainsItsBlobsUntilItEnds(t *testing.T) {
 		require.NoError(t, c.tryBackup())
 		for _, seed := range expected {
 			actual := c.getCoordinator(1).Ledger.GetView().FindSeed(seed.Id)
-			require.True(t, seed.AppliedUpdateCount == 0 || bytes.Equal(actual.GetServedModel(), seed.ServedModel), "group %d has another model", seed.Id)
+			require.True(t, seed.AppliedUpdateCount == 0 || bytes.Equal(actual.GetServedModel(), seed.ServedModel),
+				"group %d has another model", seed.Id)
 		}
 	})
 }
@@ -332,7 +347,8 @@ func TestBackupOfEveryReleaseReplacesItsTask(t *testing.T) {
 		c.flushEpoch(2)
 		describeGroups := func(content publishedContent) (descriptions []string) {
 			for _, group := range content.Groups {
-				descriptions = append(descriptions, fmt.Sprint(group.ID, group.AppliedUpdateCount, slices.Sorted(maps.Keys(group.WorkingModel)), len(group.Checkpoints)))
+				descriptions = append(descriptions, fmt.Sprint(group.ID, group.AppliedUpdateCount,
+					slices.Sorted(maps.Keys(group.WorkingModel)), len(group.Checkpoints)))
 			}
 			return descriptions
 		}

@@ -46,7 +46,8 @@ func TestEpochOfSuspendedTaskDoesNotStall(t *testing.T) {
 		// The first epoch may take longer to detect the shortage.
 		younger.flushEpoch(1)
 		duration := measureFlush()
-		require.True(c, duration < maxDuration, "an epoch of the suspended task took %v of simulated time, expected less than %v", duration, maxDuration)
+		require.True(c, duration < maxDuration,
+			"an epoch of the suspended task took %v of simulated time, expected less than %v", duration, maxDuration)
 	})
 }
 
@@ -77,7 +78,9 @@ func countUnpublishedAfterRestarts(t *testing.T, restartCount int) (unpublishedC
 		c := newCluster(t, 1)
 		options := c.options[1]
 		options.Grouping.InitialSeeds = 1
-		options.FS = errorfs.Wrap(storetest.SmallDisk{FS: options.FS, GetTotalBytes: diskBytes.Load}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		options.FS = errorfs.Wrap(storetest.SmallDisk{
+			FS: options.FS, GetTotalBytes: diskBytes.Load,
+		}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, blobDirectory) {
 				activeWriteCount.Add(1)
 				defer activeWriteCount.Add(-1)
@@ -94,14 +97,16 @@ func countUnpublishedAfterRestarts(t *testing.T, restartCount int) (unpublishedC
 		c.startNodes()
 		// At the default epsilon, clientCount updates would not change the model.
 		var err error
-		c.task, _, err = c.nodes[1].CreateTask(c.ctx, c.taskName, encodePrivateTask(parameterCount, &api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}))
+		c.task, _, err = c.nodes[1].CreateTask(c.ctx, c.taskName,
+			encodePrivateTask(parameterCount, &api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6}))
 		require.NoError(c, err)
 		for marker := range clientCount {
 			c.contributeDenseUpdate(marker, parameterCount)
 		}
 		c.closeWindows(1)
 		time.Sleep(time.Minute)
-		diskBytes.Store(storetest.CountFileBytes(options.FS, "/") + c.getCoordinator(1).Capacity.Reserve.GetPublicationBytes() + 2*modelBytes)
+		diskBytes.Store(
+			storetest.CountFileBytes(options.FS, "/") + c.getCoordinator(1).Capacity.Reserve.GetPublicationBytes() + 2*modelBytes)
 		time.Sleep(3 * time.Second)
 		c.contributeDenseUpdate(clientCount, parameterCount)
 

@@ -29,7 +29,8 @@ func TestUpdatesFromModelsThatRestoreDiscardedHardlyMoveRestoredModel(t *testing
 		group := c.releaseSixUpdates(12)
 		model := c.readWorkingModel(group)
 		require.True(c, model[21] > 0 && model[21] < model[12]/1000 && model[20] > model[12]/2,
-			"the coefficients are %v for a discarded base, %v for the backup's and %v for a fresh one; expected only the first to be tiny", model[21], model[20], model[12])
+			"the coefficients are %v for a discarded base, %v for the backup's and %v for a fresh one; expected only the first to be tiny",
+			model[21], model[20], model[12])
 	})
 }
 
@@ -44,7 +45,8 @@ func TestUpdateFromModelThatChangedBetweenBackupAndCheckInIsDiscounted(t *testin
 		c.sendUpload(1, request)
 		c.releaseSixUpdates(12)
 		model := c.readWorkingModel(group)
-		require.True(c, model[20] > 0 && model[20] < model[12]/1000, "the coefficient is %v, and %v for a fresh update", model[20], model[12])
+		require.True(c, model[20] > 0 && model[20] < model[12]/1000,
+			"the coefficient is %v, and %v for a fresh update", model[20], model[12])
 	})
 }
 

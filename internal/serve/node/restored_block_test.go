@@ -25,7 +25,9 @@ func TestRestoreOfDefaultTaskOrdersBlockAndUnblockByTime(t *testing.T) {
 
 		require.Value(target.nodes[1].RestoreTask(target.ctx, api.DefaultTaskName, bytes.NewReader(source.writeBackupBytes())))
 		target.task = require.Value(target.getCoordinator(1).GetTask(target.ctx))
-		_, err := target.getCoordinator(1).CheckIn(target.ctx, api.CheckInRequest{ClientID: "client0", TaskID: target.task.TaskID, Encoding: api.EncodingF32})
+		_, err := target.getCoordinator(1).CheckIn(target.ctx, api.CheckInRequest{
+			ClientID: "client0", TaskID: target.task.TaskID, Encoding: api.EncodingF32,
+		})
 		target.expectCode(err, api.CodeClientBlocked)
 		target.contributeUpdate(1, 0, 1)
 	})

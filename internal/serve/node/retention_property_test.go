@@ -138,7 +138,8 @@ func TestBlobIsStoredExactlyWhileTheLedgerRetainsIt(t *testing.T) {
 			garbage := slices.Collect(maps.Keys(isWritten))
 			for id := range c.nodes {
 				absentCount := len(c.getCoordinator(id).Capacity.Blobs.SelectAbsent(garbage))
-				require.True(c, absentCount == len(garbage) && absentCount > 0, "node %d has collected %d of %d replaced blobs", id, absentCount, len(garbage))
+				require.True(c, absentCount == len(garbage) && absentCount > 0,
+					"node %d has collected %d of %d replaced blobs", id, absentCount, len(garbage))
 			}
 			require.Value(c.nodes[1].RestoreTask(c.ctx, "copy", &stableBackup))
 			status := c.selectTask("copy").getCoordinator(1).GetStatus()
@@ -177,7 +178,8 @@ func TestEachAdvanceIsAppliedAtMostOnceAndNoneStarves(t *testing.T) {
 			hours := c.getCoordinator(1).Ledger.GetView().Catalog.TaskTimeMilliseconds / uint64(time.Hour.Milliseconds())
 			for index, err := range errs {
 				appliedCount := hours >> (2 * index) % 4
-				require.True(c, appliedCount == 1 || appliedCount == 0 && err != nil, "advance %d was applied %d times, and ended with %v", index, appliedCount, err)
+				require.True(c, appliedCount == 1 || appliedCount == 0 && err != nil,
+					"advance %d was applied %d times, and ended with %v", index, appliedCount, err)
 				require.True(c, index%2 == 1 || err == nil, "advance %d on the node without a fault failed: %v", index, err)
 			}
 		})

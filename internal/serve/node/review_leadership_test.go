@@ -19,8 +19,13 @@ func countGroupsAfterLeaderships(t *testing.T, epochsPerLeader, clientCount int)
 			for index := range 16 {
 				updateIndex := 16*epoch + index
 				clientID := fmt.Sprint("client", updateIndex%clientCount)
-				reply := require.Value(c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{ClientID: clientID, TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(0, -1)}))
-				c.sendUpload(1, api.UploadRequest{ClientID: clientID, Sequence: uint64(1 + updateIndex/clientCount), Ticket: reply.Ticket, ExampleCount: 1, Body: encodeBody(0, 0)})
+				reply := require.Value(c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{
+					ClientID: clientID, TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(0, -1),
+				}))
+				c.sendUpload(1, api.UploadRequest{
+					ClientID: clientID, Sequence: uint64(1 + updateIndex/clientCount),
+					Ticket: reply.Ticket, ExampleCount: 1, Body: encodeBody(0, 0),
+				})
 			}
 			c.flushEpoch(1)
 			if (epoch+1)%epochsPerLeader == 0 {

@@ -40,9 +40,13 @@ func (c *testCluster) contributeSample(clientPrefix string) {
 		builder.AddFloats(api.SignatureTensor, []int{testSignatureSize}, signature, tensor.F32)
 		builder.AddFloats("w", []int{testParameterCount}, signature[:testParameterCount], tensor.F32)
 		nodeID, clientID := uint64(1+index%testNodeCount), fmt.Sprint(clientPrefix, index)
-		reply, err := c.getCoordinator(nodeID).CheckIn(c.ctx, api.CheckInRequest{ClientID: clientID, TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(0, -1)})
+		reply, err := c.getCoordinator(nodeID).CheckIn(c.ctx, api.CheckInRequest{
+			ClientID: clientID, TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(0, -1),
+		})
 		require.NoError(c, err)
-		c.sendUpload(nodeID, api.UploadRequest{ClientID: clientID, Sequence: 1, Ticket: reply.Ticket, ExampleCount: 1, Body: builder.Encode()})
+		c.sendUpload(nodeID, api.UploadRequest{
+			ClientID: clientID, Sequence: 1, Ticket: reply.Ticket, ExampleCount: 1, Body: builder.Encode(),
+		})
 	}
 	c.flushEpoch(1)
 }
@@ -50,7 +54,8 @@ func (c *testCluster) contributeSample(clientPrefix string) {
 // requireSplitOf resumes the reviewer, and fails unless it splits the group on the evidence of clientCount clients.
 func (c *testCluster) requireSplitOf(nodeID uint64, clientCount int) {
 	c.Helper()
-	resumed, err := c.getCoordinator(nodeID).Operate(c.ctx, api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":false}`)})
+	resumed, err := c.getCoordinator(nodeID).Operate(c.ctx,
+		api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":false}`)})
 	require.NoError(c, err)
 	c.flushEpoch(nodeID)
 	list, err := c.getCoordinator(nodeID).ListEvents(c.ctx, api.EventQuery{After: resumed.Sequence})

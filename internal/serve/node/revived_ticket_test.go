@@ -25,6 +25,7 @@ func TestRestoreKeepsPrivateTicketExpired(t *testing.T) {
 		c.closeWindows(1)
 		c.contributeUpdate(1, 0, 1)
 		_, err = c.getCoordinator(1).Upload(c.ctx, request)
-		require.True(c, client.HasCode(err, api.CodeTicketExpired), "the upload returned the error %v, expected %s", err, api.CodeTicketExpired)
+		require.True(c, client.HasCode(err, api.CodeTicketExpired),
+			"the upload returned the error %v, expected %s", err, api.CodeTicketExpired)
 	})
 }

@@ -36,7 +36,9 @@ func runWithSmallDisks(t *testing.T, test func(*smallDiskCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &smallDiskCluster{testCluster: newCluster(t, testNodeCount)}
 		for id, options := range c.options {
-			options.FS = errorfs.Wrap(storetest.SmallDisk{FS: options.FS, GetTotalBytes: c.diskBytes[id].Load}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			options.FS = errorfs.Wrap(storetest.SmallDisk{
+				FS: options.FS, GetTotalBytes: c.diskBytes[id].Load,
+			}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if operation.Kind != errorfs.OpFileWrite || !strings.Contains(operation.Path, blobDirectory) {
 					return nil
 				}
@@ -200,10 +202,13 @@ func TestLedgerFitsInItsReserve(t *testing.T) {
 	runWithSmallDisks(t, func(c *smallDiskCluster) {
 		leader, full, _ := c.listNodes()
 		options := c.options[full]
-		totalBytes := storetest.CountFileBytes(options.FS, "/") + preallocatedBytes + c.getCoordinator(full).Capacity.Reserve.GetLedgerBytes()
+		totalBytes := storetest.CountFileBytes(options.FS, "/") + preallocatedBytes +
+			c.getCoordinator(full).Capacity.Reserve.GetLedgerBytes()
 		directory := options.FS.PathJoin(options.getPath(ledgerDirectory), "store")
 		for range 48 {
-			_, err := c.nodes[leader].ledger.Propose(c.ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.Publish{Settings: make([]byte, 1<<20)}}})
+			_, err := c.nodes[leader].ledger.Propose(c.ctx, &ledgerpb.Command{
+				Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.Publish{Settings: make([]byte, 1<<20)}},
+			})
 			require.ErrorIs(c, err, ledger.ErrRejected)
 			time.Sleep(100 * time.Millisecond)
 			unallocatedBytes := totalBytes
@@ -219,7 +224,9 @@ func TestLedgerFitsInItsReserve(t *testing.T) {
 }
 
 func (c *smallDiskCluster) createLargeTask() {
-	spec := client.TaskSpec{Parameters: client.Parameters{"w": make([]float32, 100_000)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
+	spec := client.TaskSpec{Parameters: client.Parameters{"w": make([]float32, 100_000)}, Options: api.TaskOptions{
+		SignatureSize: testSignatureSize,
+	}}
 	_, _, err := c.nodes[1].CreateTask(c.ctx, "large", require.Value(client.EncodeTask(spec)))
 	require.NoError(c, err)
 }
@@ -255,7 +262,8 @@ func TestStatusNamesOtherTaskThatLacksDiskSpace(t *testing.T) {
 		publicationBytes := c.getCoordinator(1).Capacity.Reserve.GetPublicationBytes()
 		c.createLargeTask()
 		c.setFreeBytes(1, publicationBytes+1<<20)
-		if alarms := c.getCoordinator(1).GetStatus().Alarms; len(alarms) != 1 || !strings.HasPrefix(alarms[0], `task "large": disk is nearly full`) {
+		if alarms := c.getCoordinator(1).GetStatus().Alarms; len(alarms) != 1 ||
+			!strings.HasPrefix(alarms[0], `task "large": disk is nearly full`) {
 			c.Errorf("the default task's status has the alarms %q", alarms)
 		}
 		require.NoError(c, c.nodes[1].DeleteTask(c.ctx, "large"))

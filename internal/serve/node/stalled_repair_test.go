@@ -45,7 +45,8 @@ func TestIntactUpdatesOfStalledEpochSurviveLossOfEachDiskInTurn(t *testing.T) {
 			}
 			c.applyOperation(api.Operation{Type: api.EventDiscard, Version: c.getCoordinator(1).GetStatus().StalledEpoch})
 			counters := c.nodes[1].ledger.GetView().Counters
-			require.True(c, counters.Applied == intactCount && counters.Discarded == 1, "the counters are %+v, expected %d applied updates and 1 discarded", counters, intactCount)
+			require.True(c, counters.Applied == intactCount && counters.Discarded == 1,
+				"the counters are %+v, expected %d applied updates and 1 discarded", counters, intactCount)
 		})
 	}
 }

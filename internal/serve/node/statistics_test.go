@@ -14,7 +14,9 @@ func TestRunningMeanIncludesValuesFromBeforeARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		c.createTaskWithStatistics("w", map[string]api.Statistic{"w": api.StatisticMean})
-		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true,"grouping":{"min_release_clients":5}}`)})
+		c.applyOperation(api.Operation{
+			Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true,"grouping":{"min_release_clients":5}}`),
+		})
 		contributeValue := func(nodeID uint64, client int) api.Receipt {
 			request := c.prepareUpload(nodeID, 0, client)
 			request.Body = encodeBody(0, 0)

@@ -48,7 +48,8 @@ func TestNewLeaderKeepsStepTimeoutOfSlowEpochs(t *testing.T) {
 		isDiskSlow.Store(true)
 		publishUpdate := func(marker int) (failureCount int) {
 			previousCount, receipt := countEpochFailures(registries), c.contributeUpdate(1, 0, marker)
-			require.WaitUntil(c, 5*time.Minute, "the update is published", func() bool { return c.getCoordinator(1).GetStatus().Version >= receipt.Epoch })
+			require.WaitUntil(c, 5*time.Minute, "the update is published",
+				func() bool { return c.getCoordinator(1).GetStatus().Version >= receipt.Epoch })
 			time.Sleep(4 * blobSyncDuration) // The remaining blob writes complete.
 			return countEpochFailures(registries) - previousCount
 		}

@@ -23,7 +23,9 @@ const (
 
 func encodeSuccessorTask() []byte {
 	return require.Value(client.EncodeTask(client.TaskSpec{
-		Parameters: client.Parameters{"w": make([]float32, successorParameterCount)}, Options: api.TaskOptions{SignatureSize: successorSignatureSize},
+		Parameters: client.Parameters{"w": make([]float32, successorParameterCount)}, Options: api.TaskOptions{
+			SignatureSize: successorSignatureSize,
+		},
 	}))
 }
 
@@ -39,7 +41,8 @@ func (c *testCluster) createSuccessor(nodeID uint64, name string) *testCluster {
 // The signatures of all clients have one distribution, so only the former group can tell them apart.
 func (c *testCluster) migrateClient(clientID string, marker int) uint64 {
 	c.Helper()
-	signature := tensor.DrawNormal(rand.New(rand.NewPCG(grouping.ComputeClientKey(clientID).GetContributorID(), 0)), successorSignatureSize, 0.1)
+	signature := tensor.DrawNormal(rand.New(rand.NewPCG(grouping.ComputeClientKey(clientID).GetContributorID(), 0)),
+		successorSignatureSize, 0.1)
 	signature[0]++
 	var builder tensor.Builder
 	builder.AddFloats(api.SignatureTensor, []int{successorSignatureSize}, signature, tensor.F32)
@@ -47,7 +50,9 @@ func (c *testCluster) migrateClient(clientID string, marker int) uint64 {
 	delta := make([]float32, successorParameterCount)
 	delta[marker] = 1
 	builder.AddFloats("w", []int{successorParameterCount}, delta, tensor.F32)
-	receipt := c.sendUpload(2, api.UploadRequest{ClientID: clientID, Sequence: reply.LastSequence + 1, Ticket: reply.Ticket, ExampleCount: 1, Body: builder.Encode()})
+	receipt := c.sendUpload(2, api.UploadRequest{
+		ClientID: clientID, Sequence: reply.LastSequence + 1, Ticket: reply.Ticket, ExampleCount: 1, Body: builder.Encode(),
+	})
 	if receipt.Group != reply.Group {
 		c.Errorf("client %q is served by group %d, and its update is in group %d", clientID, reply.Group, receipt.Group)
 	}
@@ -65,10 +70,14 @@ func TestSuccessorKeepsGroupsThroughRestartAndRestore(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventRename, Group: german, Name: "Swiss"})
 		c.applyOperation(api.Operation{Type: api.EventPin, Group: german})
 		successor := c.createSuccessor(2, successorName)
-		if group := successor.findLiveGroup(german); group.Name != "Swiss" || !group.Pinned || successor.checkInWithLocale("new", "de-CH", nil).Group != german {
+		if group := successor.findLiveGroup(german); group.Name != "Swiss" || !group.Pinned ||
+			successor.checkInWithLocale("new", "de-CH", nil).Group != german {
 			c.Errorf("the inherited group is %+v, expected its name, pin and locale", group)
 		}
-		groups := []uint64{successor.migrateClient("de-CH0", 40), successor.migrateClient("de-CH0", 41), successor.migrateClient("en-US0", 42), successor.migrateClient("new", 43)}
+		groups := []uint64{
+			successor.migrateClient("de-CH0", 40), successor.migrateClient("de-CH0", 41),
+			successor.migrateClient("en-US0", 42), successor.migrateClient("new", 43),
+		}
 		c.contributeUpdate(1, 1, 5)
 		c.stopNodes()
 		c.startNodes()
@@ -99,7 +108,9 @@ func TestReviewerRemovesNoGroupInTransition(t *testing.T) {
 		runWithCluster(t, func(c *testCluster) {
 			_, dialect := c.contributeWithLocale("en-US", 0, 160), c.contributeWithLocale("de-CH", 1, 140)
 			successor := c.createSuccessor(1, successorName)
-			successor.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":false,"grouping":{"retire_after_s":600}}`)})
+			successor.applyOperation(api.Operation{
+				Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":false,"grouping":{"retire_after_s":600}}`),
+			})
 			sendUpdates := func() {
 				for epoch := range 16 {
 					for index := 40 * (epoch % 4); index < 40*(epoch%4+1); index++ {
@@ -113,12 +124,15 @@ func TestReviewerRemovesNoGroupInTransition(t *testing.T) {
 			if sendUpdates(); successor.findLiveGroup(dialect).Transition == nil {
 				c.Fatalf("group %d is not in transition with %d of 140 clients", dialect, test.migratedCount)
 			}
-			change := successor.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"grouping":{"transition_share":0}}`)})
+			change := successor.applyOperation(api.Operation{
+				Type: api.EventSettings, Settings: []byte(`{"grouping":{"transition_share":0}}`),
+			})
 			// A new leader tests every group again.
 			c.stopNodes()
 			c.startNodes()
 			sendUpdates()
-			if events := require.Value(successor.getCoordinator(1).ListEvents(c.ctx, api.EventQuery{After: change.Sequence, Group: dialect})).Events; len(events) != 1 || events[0].Type != test.expected {
+			if events := require.Value(successor.getCoordinator(1).ListEvents(c.ctx,
+				api.EventQuery{After: change.Sequence, Group: dialect})).Events; len(events) != 1 || events[0].Type != test.expected {
 				c.Errorf("after its transition, group %d has the events %+v, expected one %s", dialect, events, test.expected)
 			}
 		})
@@ -217,7 +231,8 @@ func TestCreationOfSuccessorSurvivesLeaderFailureAndErasure(t *testing.T) {
 			time.Sleep(startupDuration)
 			for _, successor := range []*testCluster{c.selectTask("erasure"), c.createSuccessor(followerID, "failure")} {
 				if kept, erased := successor.readFormerGroup("en-US0"), successor.readFormerGroup("en-US1"); kept != group || erased != 0 {
-					c.Errorf("after %v, task %q has the former groups %d and %d, expected %d and 0", delay, successor.taskName, kept, erased, group)
+					c.Errorf("after %v, task %q has the former groups %d and %d, expected %d and 0",
+						delay, successor.taskName, kept, erased, group)
 				}
 			}
 		})

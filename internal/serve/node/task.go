@@ -96,7 +96,8 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 		return nil, err
 	}
 	monitor := capacity.NewMonitor(capacity.Options{
-		ConfiguredPeers: slices.Sorted(maps.Keys(o.Peers)), Ledger: t.ledger, Catalog: t.catalog, Payloads: t.payloads, Blobs: blobs, Reserve: reserve,
+		ConfiguredPeers: slices.Sorted(maps.Keys(o.Peers)), Ledger: t.ledger,
+		Catalog: t.catalog, Payloads: t.payloads, Blobs: blobs, Reserve: reserve,
 		Transport: peers, Registerer: o.Registerer,
 	})
 	t.epochs = epoch.NewRunner(epoch.Options{
@@ -106,11 +107,13 @@ func (n *Node) openTask(record *ledgerpb.NamedTask, reserve *capacity.Reserve) (
 	})
 	t.coordinator = coordinator.New(coordinator.Options{
 		ClusterID: o.ClusterID, NodeID: o.NodeID, TaskName: record.Name, TicketKeys: o.TicketKeys, TicketLifetime: o.TicketLifetime,
-		Grouping: o.Grouping, Now: o.Now, Ledger: t.ledger, DefaultLedger: n.ledger, Catalog: t.catalog, Payloads: t.payloads, Epochs: t.epochs,
+		Grouping: o.Grouping, Now: o.Now, Ledger: t.ledger, DefaultLedger: n.ledger,
+		Catalog: t.catalog, Payloads: t.payloads, Epochs: t.epochs,
 		Capacity: monitor, Transport: peers, Registerer: o.Registerer, Tasks: &n.taskSet, Repaired: n.repaired,
 		CompleteRemoval: n.prepareToReconfigure, Spool: bodies,
 	})
-	t.lifetime = t.runInBackground(t.catalog.MaintainStorage, monitor.Run, t.epochs.Run, t.epochs.MaintainSamples, bodies.Run, t.coordinator.Run)
+	t.lifetime = t.runInBackground(t.catalog.MaintainStorage, monitor.Run,
+		t.epochs.Run, t.epochs.MaintainSamples, bodies.Run, t.coordinator.Run)
 	return t, nil
 }
 

@@ -18,7 +18,9 @@ import (
 func TestTaskWhoseReserveDoesNotFitStopsNoOlderTask(t *testing.T) {
 	runWithSmallDisks(t, func(c *smallDiskCluster) {
 		large, parameters := c.selectTask("large"), make([]float32, 20_000)
-		body := require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": parameters}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}))
+		body := require.Value(client.EncodeTask(client.TaskSpec{
+			Parameters: client.Parameters{"w": parameters}, Options: api.TaskOptions{SignatureSize: testSignatureSize},
+		}))
 		var err error
 		large.task, _, err = c.nodes[1].CreateTask(c.ctx, large.taskName, body)
 		require.NoError(c, err)
@@ -102,7 +104,9 @@ func TestRestoreOfDefaultTaskKeepsBlocks(t *testing.T) {
 		later := c.addNamedTask("later")
 		require.Value(c.nodes[1].RestoreTask(c.ctx, api.DefaultTaskName, &file))
 
-		_, err := later.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{ClientID: "client0", TaskID: later.task.TaskID, Encoding: api.EncodingF32})
+		_, err := later.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{
+			ClientID: "client0", TaskID: later.task.TaskID, Encoding: api.EncodingF32,
+		})
 		c.expectCode(err, api.CodeClientBlocked)
 		if restored := require.Value(c.getCoordinator(1).GetLatestReceipt(c.ctx, "client0")); restored.Index != receipt.Index {
 			c.Errorf("the restored receipt is %+v, expected %+v", restored, receipt)

@@ -52,7 +52,8 @@ func TestStalledTaskDoesNotKeepEmptyNodeFromVoting(t *testing.T) {
 		c.startNode(3)
 		time.Sleep(2 * startupDuration)
 		tasks := require.Value(c.nodes[1].ListTasks(c.ctx)).Tasks
-		require.True(c, tasks[0].StalledEpoch == 0 && tasks[1].StalledEpoch != 0, "the tasks are %+v, expected a stalled epoch only in the second", tasks)
+		require.True(c, tasks[0].StalledEpoch == 0 && tasks[1].StalledEpoch != 0,
+			"the tasks are %+v, expected a stalled epoch only in the second", tasks)
 		require.NoError(c, c.nodes[3].CheckReady())
 	})
 }

@@ -243,7 +243,9 @@ func TestBackupIsRestoredUnderAnyName(t *testing.T) {
 
 func TestConcurrentCreationsStopAtTheLimit(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
-		body := require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0}}, Options: api.TaskOptions{SignatureSize: 1}}))
+		body := require.Value(client.EncodeTask(client.TaskSpec{
+			Parameters: client.Parameters{"w": {0}}, Options: api.TaskOptions{SignatureSize: 1},
+		}))
 		errs := make([]error, ledger.MaxTaskCount)
 		var creations sync.WaitGroup
 		for index := range errs {
@@ -274,7 +276,9 @@ func TestBlockAndErasureReachEveryTask(t *testing.T) {
 		c.createTask("w")
 		tasks := []*testCluster{earlier, c, c.addNamedTask("later")}
 		for _, task := range tasks {
-			_, err := task.getCoordinator(3).CheckIn(c.ctx, api.CheckInRequest{ClientID: request.ClientID, TaskID: task.task.TaskID, Encoding: api.EncodingF32})
+			_, err := task.getCoordinator(3).CheckIn(c.ctx, api.CheckInRequest{
+				ClientID: request.ClientID, TaskID: task.task.TaskID, Encoding: api.EncodingF32,
+			})
 			c.expectCode(err, api.CodeClientBlocked)
 		}
 		require.NoError(c, c.nodes[1].SetClientBlocked(c.ctx, request.ClientID, false))

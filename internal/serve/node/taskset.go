@@ -116,7 +116,8 @@ func (n *Node) ListTasks(ctx context.Context) (api.TaskList, error) {
 		status := task.coordinator.GetStatus()
 		list.Tasks = append(list.Tasks, api.TaskSummary{
 			Name: task.Name, TaskID: status.TaskID, Version: status.Version, AcceptedUpdateCount: status.AcceptedUpdateCount,
-			ClientCount: status.ClientCount, GroupCount: status.GroupCount, StalledEpoch: status.StalledEpoch, Succession: status.Succession,
+			ClientCount: status.ClientCount, GroupCount: status.GroupCount,
+			StalledEpoch: status.StalledEpoch, Succession: status.Succession,
 		})
 	}
 	return list, err
@@ -142,7 +143,9 @@ func (n *Node) ListClientTasks(ctx context.Context, clientID string, attributes 
 }
 
 // CreateTask is coordinator.Coordinator.CreateTask for the task called name, which it adds if necessary.
-func (n *Node) CreateTask(ctx context.Context, name string, body []byte, options ...api.CreateOption) (created api.Task, isNew bool, _ error) {
+func (n *Node) CreateTask(
+	ctx context.Context, name string, body []byte, options ...api.CreateOption,
+) (created api.Task, isNew bool, _ error) {
 	err := n.installTask(ctx, name, func(task *runningTask, ctx context.Context) (err error) {
 		created, isNew, err = task.coordinator.CreateTask(ctx, body, options...)
 		return err
@@ -151,9 +154,12 @@ func (n *Node) CreateTask(ctx context.Context, name string, body []byte, options
 }
 
 // CreateSuccessor is coordinator.Coordinator.CreateSuccessor for the task called name, which it adds if necessary.
-func (n *Node) CreateSuccessor(ctx context.Context, name, predecessorName string, body []byte, options ...api.CreateOption) (created api.Task, isNew bool, _ error) {
+func (n *Node) CreateSuccessor(
+	ctx context.Context, name, predecessorName string, body []byte, options ...api.CreateOption,
+) (created api.Task, isNew bool, _ error) {
 	if name == predecessorName {
-		return api.Task{}, false, api.NewProblem(api.CodeInvalidRequest, "task %q cannot inherit its own groups; a new base model needs a new task name", name)
+		return api.Task{}, false, api.NewProblem(api.CodeInvalidRequest,
+			"task %q cannot inherit its own groups; a new base model needs a new task name", name)
 	}
 	predecessor, err := n.findTask(ctx, predecessorName)
 	if err != nil {

@@ -37,7 +37,9 @@ func runWithMeteredModel(t *testing.T, parameterCount int, test func(*meteredClu
 		})
 		c.formatNodes()
 		c.startNodes()
-		spec := client.TaskSpec{Parameters: client.Parameters{"w": make([]float32, parameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
+		spec := client.TaskSpec{
+			Parameters: client.Parameters{"w": make([]float32, parameterCount)}, Options: api.TaskOptions{SignatureSize: testSignatureSize},
+		}
 		var err error
 		c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, require.Value(client.EncodeTask(spec)), api.WithAudit)
 		require.NoError(t, err)

@@ -13,6 +13,7 @@ func TestLocaleHintIgnoresClientsWithoutHint(t *testing.T) {
 		expected := c.contributeWithLocale("de-CH", 1, 60)
 		c.flushEpoch(1)
 		actual := c.checkInWithLocale("new", "de", nil).Group
-		require.True(c, actual == expected, "the hint de selects group %d, with 35 such clients; expected group %d, with 60", actual, expected)
+		require.True(c, actual == expected,
+			"the hint de selects group %d, with 35 such clients; expected group %d, with 60", actual, expected)
 	})
 }

@@ -20,7 +20,9 @@ func (c *testCluster) deleteLiveBlob(digest []byte) (restoreBlob func()) {
 	batch.Add(require.Value(store.ReadBlob(c.ctx, digest)))
 	otherDigests := blob.Subtract(catalog.ListDigests(view), blob.Manifest(digest).AppendDigests(nil))
 	for id := range c.nodes {
-		c.getCoordinator(id).Catalog.CollectGarbage(catalog.LiveSet{Version: view.Catalog.Version, SettledStamp: view.GetSettledStamp(), Digests: otherDigests})
+		c.getCoordinator(id).Catalog.CollectGarbage(catalog.LiveSet{
+			Version: view.Catalog.Version, SettledStamp: view.GetSettledStamp(), Digests: otherDigests,
+		})
 	}
 	_, err := store.ReadBlob(c.ctx, digest)
 	require.ErrorIs(c, err, blob.ErrNotFound)

@@ -21,7 +21,8 @@ func TestWithdrawalSurvivesRestartAndMerge(t *testing.T) {
 		merge := c.applyOperation(api.Operation{Type: api.EventMerge, Group: group%2 + 1, Successor: group})
 		c.releaseSixUpdates(6)
 		withdrawn := c.checkInWithIncumbent(kept).Entry
-		require.True(c, withdrawn != kept && !c.checkInWithIncumbent(withdrawn).IsIncumbentWithdrawn, "entry %q is not new, or is withdrawn", withdrawn)
+		require.True(c, withdrawn != kept && !c.checkInWithIncumbent(withdrawn).IsIncumbentWithdrawn,
+			"entry %q is not new, or is withdrawn", withdrawn)
 		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: merge.Version})
 		offer := c.checkInWithIncumbent(withdrawn)
 		require.True(c, offer.Entry == kept, "the offer is %+v after the rollback, expected entry %q", offer, kept)
@@ -29,7 +30,9 @@ func TestWithdrawalSurvivesRestartAndMerge(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventRetire, Group: group})
 		c.stopNodes()
 		c.startNodes()
-		for incumbent, isExpected := range map[string]bool{withdrawn: true, kept: false, api.InitialEntry: false, "of another task": false} {
+		for incumbent, isExpected := range map[string]bool{
+			withdrawn: true, kept: false, api.InitialEntry: false, "of another task": false,
+		} {
 			actual := c.checkInWithIncumbent(incumbent).IsIncumbentWithdrawn
 			require.True(c, actual == isExpected, "IsIncumbentWithdrawn is %t for %q, expected %t", actual, incumbent, isExpected)
 		}
@@ -43,7 +46,8 @@ func TestCheckInWithoutSignatureGetsTheHeadOfTheLastGroup(t *testing.T) {
 		c.flushEpoch(1)
 		defaultGroup := c.checkInWithLocale("new", "", nil).Group
 		actual := c.checkInWithLocale("de0", "", nil).Group
-		require.True(c, actual == group && group != defaultGroup, "the client gets group %d, expected %d and not the default %d", actual, group, defaultGroup)
+		require.True(c, actual == group && group != defaultGroup,
+			"the client gets group %d, expected %d and not the default %d", actual, group, defaultGroup)
 		successor := slices.DeleteFunc([]uint64{1, 2, 3}, func(id uint64) bool { return id == group || id == defaultGroup })[0]
 		c.applyOperation(api.Operation{Type: api.EventRetire, Group: group, Successor: successor})
 		actual = c.checkInWithLocale("de0", "", nil).Group
@@ -58,10 +62,13 @@ func TestRollbackToTheHeadWithdrawsAModelThatWasTrainedFromTheCandidate(t *testi
 		merge := c.applyOperation(api.Operation{Type: api.EventMerge, Group: group%2 + 1, Successor: group})
 		c.releaseSixUpdates(6)
 		offer := c.checkInWithIncumbent("")
-		require.True(c, offer.HeadEntry != "" && !c.checkInWithIncumbent(offer.HeadEntry).IsIncumbentWithdrawn, "the offer is %+v, expected a valid HeadEntry", offer)
+		require.True(c, offer.HeadEntry != "" && !c.checkInWithIncumbent(offer.HeadEntry).IsIncumbentWithdrawn,
+			"the offer is %+v, expected a valid HeadEntry", offer)
 		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: merge.Version})
-		require.True(c, c.checkInWithIncumbent(offer.HeadEntry).IsIncumbentWithdrawn, "the fine-tuned model %q is not withdrawn", offer.HeadEntry)
+		require.True(c, c.checkInWithIncumbent(offer.HeadEntry).IsIncumbentWithdrawn,
+			"the fine-tuned model %q is not withdrawn", offer.HeadEntry)
 		actual := c.checkInWithIncumbent(offer.Entry)
-		require.True(c, actual.Entry == offer.Entry && !actual.IsIncumbentWithdrawn, "the offer is %+v, expected the unchanged head %q", actual, offer.Entry)
+		require.True(c, actual.Entry == offer.Entry && !actual.IsIncumbentWithdrawn,
+			"the offer is %+v, expected the unchanged head %q", actual, offer.Entry)
 	})
 }

@@ -15,7 +15,9 @@ func TestConcurrentChangeOfDirectoryIsRefused(t *testing.T) {
 	require.NoError(t, createCluster(func(config.Config) error {
 		_, additionErr := AddNode(directory, node, nil)
 		_, renewalErr := RenewCertificates(directory)
-		for _, err := range []error{createCluster(func(config.Config) error { return nil }), FinishCreation(directory), additionErr, renewalErr} {
+		for _, err := range []error{
+			createCluster(func(config.Config) error { return nil }), FinishCreation(directory), additionErr, renewalErr,
+		} {
 			require.ErrorContains(t, err, "another process is changing")
 		}
 		return nil

@@ -179,7 +179,8 @@ func (i *Inventory) planNode(directory string, node Node, configure Configure) (
 // findAuthSettings returns the settings of the first node whose configuration is still in directory, if there is one.
 func (i *Inventory) findAuthSettings(directory string) config.Auth {
 	for _, member := range i.Nodes {
-		if settings, err := config.Load(filepath.Join(GetNodeDirectory(directory, member.ID), ConfigFile)); err == nil && settings.ClusterID == i.ClusterID {
+		if settings, err := config.Load(filepath.Join(GetNodeDirectory(directory, member.ID), ConfigFile)); err == nil &&
+			settings.ClusterID == i.ClusterID {
 			return settings.Auth
 		}
 	}
@@ -213,7 +214,8 @@ func (i *Inventory) writeNode(directory, nodeDirectory string, node Node, settin
 
 func (i *Inventory) writeCertificate(directory, nodeDirectory string, node Node) error {
 	operatorDirectory := filepath.Join(directory, OperatorDirectory)
-	authority, err := auth.LoadAuthority(filepath.Join(operatorDirectory, authorityFile), filepath.Join(operatorDirectory, authorityKeyFile))
+	authority, err := auth.LoadAuthority(filepath.Join(operatorDirectory, authorityFile),
+		filepath.Join(operatorDirectory, authorityKeyFile))
 	if err != nil {
 		return err
 	}

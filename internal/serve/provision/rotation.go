@@ -80,6 +80,8 @@ func CreateSigningKey(directory string) (SigningKeyFiles, error) {
 		return SigningKeyFiles{}, err
 	}
 	privateName, publicName := signer.KeyID+".key", signer.KeyID+".pem"
-	files := SigningKeyFiles{KeyID: signer.KeyID, PrivateKeyFile: filepath.Join(directory, privateName), PublicKeyFile: filepath.Join(directory, publicName)}
+	files := SigningKeyFiles{
+		KeyID: signer.KeyID, PrivateKeyFile: filepath.Join(directory, privateName), PublicKeyFile: filepath.Join(directory, publicName),
+	}
 	return files, writeFiles(directory, map[string][]byte{privateName: privateKey, publicName: signer.EncodePublicKey()})
 }

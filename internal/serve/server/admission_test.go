@@ -36,7 +36,8 @@ func TestBodiesArriveIntactInExactSizeBuffers(t *testing.T) {
 	// The smaller budget has no room, so its bodies pass through a file.
 	for _, budgetBytes := range []int64{100 * updateBytes, updateBytes / 2} {
 		runOverEachProtocol(t, coordinator, func(options *Options) { options.Limits.MaxBufferedBytes = budgetBytes }, func(f *fixture) {
-			if receipt := f.requireReceipt(f.sendRequest(uploadTarget, bytes.NewReader(content))); !receipt.Duplicate || receipt.Epoch != updateBytes {
+			if receipt := f.requireReceipt(f.sendRequest(uploadTarget, bytes.NewReader(content))); !receipt.Duplicate ||
+				receipt.Epoch != updateBytes {
 				f.Errorf("equal = %t, capacity = %d", receipt.Duplicate, receipt.Epoch)
 			}
 			f.waitForEmptyMemory()

@@ -39,14 +39,20 @@ func TestInputBeforeAuthenticationIsBounded(t *testing.T) {
 		input           string
 		connectionCount int64
 	}{
-		"fields":        {"GET /healthz HTTP/1.1\r\n" + joinFieldNames(900, ":\r\n"), 1000},
-		"trailer names": {"PUT /v1/task HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\nTrailer: " + joinFieldNames(4000, ",") + "\r\n\r\n", 200},
-		"streams":       {preface + encodeStreams(200), 20},
-		"bodies":        {preface + encodeStreams(1) + strings.Repeat(string(encodeHTTP2Frame(frameTypeData, 0, 1, strings.Repeat("x", 16<<10))), 60), 100},
-		"pings":         {preface + strings.Repeat(string(encodeHTTP2Frame(pingFrame, 0, 0, "12345678")), 9000), 70},
+		"fields": {"GET /healthz HTTP/1.1\r\n" + joinFieldNames(900, ":\r\n"), 1000},
+		"trailer names": {
+			"PUT /v1/task HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\nTrailer: " + joinFieldNames(4000, ",") + "\r\n\r\n", 200,
+		},
+		"streams": {preface + encodeStreams(200), 20},
+		"bodies": {
+			preface + encodeStreams(1) + strings.Repeat(string(encodeHTTP2Frame(frameTypeData, 0, 1, strings.Repeat("x", 16<<10))), 60), 100,
+		},
+		"pings": {preface + strings.Repeat(string(encodeHTTP2Frame(pingFrame, 0, 0, "12345678")), 9000), 70},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) { options.Verifier = verifier }, func(t *testing.T, listener pipeListener) {
+			runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) {
+				options.Verifier = verifier
+			}, func(t *testing.T, listener pipeListener) {
 				complete := make(chan net.Conn, c.connectionCount)
 				input := []byte(c.input)
 				for range c.connectionCount {
@@ -67,7 +73,8 @@ func TestInputBeforeAuthenticationIsBounded(t *testing.T) {
 						count++
 					}
 				}
-				require.True(t, count > 0 && count < c.connectionCount, "the node holds the whole input of %d of %d connections, expected only a part of them", count, c.connectionCount)
+				require.True(t, count > 0 && count < c.connectionCount,
+					"the node holds the whole input of %d of %d connections, expected only a part of them", count, c.connectionCount)
 			})
 		})
 	}
@@ -97,7 +104,9 @@ func TestClosedConnectionsReturnAnonymousBudget(t *testing.T) {
 }
 
 func TestOversizedTLSHandshakeIsRefused(t *testing.T) {
-	runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) { options.TLS = &tls.Config{} }, func(t *testing.T, listener pipeListener) {
+	runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) {
+		options.TLS = &tls.Config{}
+	}, func(t *testing.T, listener pipeListener) {
 		connection, serverSide := net.Pipe()
 		defer connection.Close()
 		listener <- serverSide

@@ -17,7 +17,8 @@ import (
 )
 
 func encodeHTTP2Frame(frameType, flags byte, streamID uint32, payload string) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte{0, byte(len(payload) >> 8), byte(len(payload)), frameType, flags}, streamID), payload...)
+	return append(
+		binary.BigEndian.AppendUint32([]byte{0, byte(len(payload) >> 8), byte(len(payload)), frameType, flags}, streamID), payload...)
 }
 
 func appendHPACKString(block []byte, text string) []byte {
@@ -30,7 +31,9 @@ func appendHPACKString(block []byte, text string) []byte {
 
 func encodeHeaderBlock(method, path string, headers ...string) string {
 	var block []byte
-	for field := range slices.Chunk(append([]string{":method", method, ":scheme", "http", ":authority", "h", ":path", path}, headers...), 2) {
+	for field := range slices.Chunk(append([]string{
+		":method", method, ":scheme", "http", ":authority", "h", ":path", path,
+	}, headers...), 2) {
 		block = appendHPACKString(appendHPACKString(append(block, 0), field[0]), field[1])
 	}
 	return string(block)
@@ -71,7 +74,8 @@ func TestUnreadAnonymousRepliesAreBounded(t *testing.T) {
 			if _, err := io.Copy(io.Discard, oldest.reader); os.IsTimeout(err) {
 				t.Error("the connection of the oldest unread reply is open, expected it to be closed")
 			}
-			f.requireReceipt(f.sendRequest("PUT /v1/clients/alice/updates/1", newUpdateBody(), "Authorization", "Bearer "+tokens[auth.RoleClient]))
+			f.requireReceipt(f.sendRequest("PUT /v1/clients/alice/updates/1",
+				newUpdateBody(), "Authorization", "Bearer "+tokens[auth.RoleClient]))
 		})
 	}
 }
@@ -96,7 +100,9 @@ func TestUnreadRepliesOfHTTPLibraryAreBounded(t *testing.T) {
 
 func TestSlowSendersOfRefusedBodiesAreNoUnreadReplies(t *testing.T) {
 	verifier, _ := createTokens(t)
-	runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) { options.Verifier = verifier }, func(t *testing.T, listener pipeListener) {
+	runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) {
+		options.Verifier = verifier
+	}, func(t *testing.T, listener pipeListener) {
 		var connections []net.Conn
 		for range maxAnonymousReplyCount + 1 {
 			connection := listener.startRequest(t, "PUT /v1/clients/alice/updates/1", "Content-Length: 1\r\n")
@@ -120,15 +126,19 @@ func TestRefusalOfRequestWithManyFieldsArrivesAndFreesThem(t *testing.T) {
 	}
 	verifier, _ := createTokens(t)
 	for _, fields := range []string{"Trailer: " + joinFieldNames(3000, ","), joinFieldNames(900, ":\r\n") + ":"} {
-		runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) { options.Verifier = verifier }, func(t *testing.T, listener pipeListener) {
+		runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) {
+			options.Verifier = verifier
+		}, func(t *testing.T, listener pipeListener) {
 			initialBytes := measureHeap()
 			for range connectionCount {
-				connection := listener.startRequest(t, "PUT /tasks/other/v1/clients/%2F/updates/1", "Transfer-Encoding: chunked\r\n"+fields+"\r\n")
+				connection := listener.startRequest(t, "PUT /tasks/other/v1/clients/%2F/updates/1",
+					"Transfer-Encoding: chunked\r\n"+fields+"\r\n")
 				require.Value(readReply(http.ReadResponse(bufio.NewReader(connection), nil))) //nolint:bodyclose // readReply closes it.
 				require.Value(io.WriteString(connection, "1\r\nx\r\n"))
 			}
 			heldBytes := (measureHeap() - initialBytes) / connectionCount
-			require.True(t, heldBytes <= maxBytesPerConnection, "each connection holds %d bytes, expected at most %d", heldBytes, maxBytesPerConnection)
+			require.True(t, heldBytes <= maxBytesPerConnection,
+				"each connection holds %d bytes, expected at most %d", heldBytes, maxBytesPerConnection)
 		})
 	}
 }

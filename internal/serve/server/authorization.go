@@ -21,7 +21,8 @@ func (s *Server) authorizeRequest(r route, e *exchange) (auth.Identity, error) {
 		return identity, err
 	}
 	if !slices.Contains(r.roles, identity.Role) {
-		return identity, api.NewProblem(api.CodeForbidden, "a token with the role %s cannot call %s; expected one of %v", identity.Role, r.pattern, r.roles)
+		return identity, api.NewProblem(api.CodeForbidden,
+			"a token with the role %s cannot call %s; expected one of %v", identity.Role, r.pattern, r.roles)
 	}
 	if e.clientID == "" {
 		return identity, nil

@@ -9,7 +9,9 @@ func (s *Server) getTask(e *exchange) error {
 }
 
 func (s *Server) checkIn(e *exchange) (err error) {
-	request := api.CheckInRequest{ClientID: e.clientID, TaskID: e.request.Header.Get(api.HeaderTask), Locale: e.request.Header.Get(api.HeaderLocale)}
+	request := api.CheckInRequest{
+		ClientID: e.clientID, TaskID: e.request.Header.Get(api.HeaderTask), Locale: e.request.Header.Get(api.HeaderLocale),
+	}
 	if request.TaskID == "" {
 		return api.NewProblem(api.CodeInvalidRequest, "the header %s is required; it is the task_id of GET /v1/task", api.HeaderTask)
 	}
@@ -48,7 +50,8 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	}
 	if request.IsAsk {
 		e.setPacingHeaders(reply)
-		e.setEvaluationHeaders(api.EvaluationRequest{Ticket: reply.Evaluation.Ticket}, api.Offer{IsIncumbentWithdrawn: reply.Offer.IsIncumbentWithdrawn})
+		e.setEvaluationHeaders(api.EvaluationRequest{Ticket: reply.Evaluation.Ticket},
+			api.Offer{IsIncumbentWithdrawn: reply.Offer.IsIncumbentWithdrawn})
 		e.setIntegerHeader(api.HeaderGroup, reply.Group)
 		return e.writeNoContent(nil)
 	}

@@ -29,7 +29,9 @@ func TestIdleConnectionFitsInMaxConnectionBytes(t *testing.T) {
 	const settingsFrame, endStream, endHeaders = 4, 1, 4
 	verifier, tokens := createTokens(t)
 	var bytesPerConnection int64
-	runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) { options.Verifier = verifier }, func(t *testing.T, listener pipeListener) {
+	runInSimulatedTime(t, &fakeCoordinator{}, func(options *Options) {
+		options.Verifier = verifier
+	}, func(t *testing.T, listener pipeListener) {
 		var connections []net.Conn
 		for range connectionCount {
 			connection, serverSide := net.Pipe()
@@ -38,7 +40,8 @@ func TestIdleConnectionFitsInMaxConnectionBytes(t *testing.T) {
 			listener <- serverSide
 			go func() { _, _ = io.Copy(io.Discard, connection) }()
 			require.Value(connection.Write(slices.Concat([]byte(http2Preface), encodeHTTP2Frame(settingsFrame, 0, 0, ""),
-				encodeHTTP2Frame(frameTypeHeaders, endHeaders, 1, encodeHeaderBlock("PUT", "/v1/clients/alice/updates/1", "authorization", "Bearer "+tokens[auth.RoleClient])),
+				encodeHTTP2Frame(frameTypeHeaders, endHeaders, 1,
+					encodeHeaderBlock("PUT", "/v1/clients/alice/updates/1", "authorization", "Bearer "+tokens[auth.RoleClient])),
 				encodeHTTP2Frame(frameTypeData, endStream, 1, strings.Repeat("x", maxFrameBytes-1)))))
 			synctest.Wait()
 		}

@@ -94,10 +94,14 @@ func TestEveryRouteEnforcesItsSpecifiedRoles(t *testing.T) {
 func TestOpenAPISchemasMatchTheWireTypes(t *testing.T) {
 	schemas := readSpecification(t).Components.Schemas
 	for _, value := range []any{
-		api.Problem{}, api.TaskOptions{}, api.Task{}, api.TensorSchema{}, api.File{}, api.Head{}, api.Withdrawal{}, api.ExternalTensor{}, api.Limits{}, api.Receipt{}, api.GroupList{}, api.Group{}, api.Checkpoint{},
-		api.GroupLabel{}, api.GroupHistory{}, api.GroupSample{}, api.EvaluationReport{}, api.Release{}, api.Trial{}, api.TaskList{}, api.TaskSummary{}, api.Quota{}, api.Transition{},
-		api.MetricSummary{}, api.MetricDefinition{}, api.MetricsReport{}, api.ClientTaskList{}, api.ClientTask{}, api.ClientStatus{}, api.Pacing{},
-		api.EventList{}, api.Event{}, api.Operation{}, api.Settings{}, api.VerifiedBackup{}, api.FlushRequest{}, api.FlushReply{}, api.Status{}, api.Member{},
+		api.Problem{}, api.TaskOptions{}, api.Task{}, api.TensorSchema{}, api.File{}, api.Head{}, api.Withdrawal{},
+		api.ExternalTensor{}, api.Limits{}, api.Receipt{}, api.GroupList{}, api.Group{}, api.Checkpoint{},
+		api.GroupLabel{}, api.GroupHistory{}, api.GroupSample{}, api.EvaluationReport{},
+		api.Release{}, api.Trial{}, api.TaskList{}, api.TaskSummary{}, api.Quota{}, api.Transition{},
+		api.MetricSummary{}, api.MetricDefinition{}, api.MetricsReport{},
+		api.ClientTaskList{}, api.ClientTask{}, api.ClientStatus{}, api.Pacing{},
+		api.EventList{}, api.Event{}, api.Operation{}, api.Settings{}, api.VerifiedBackup{},
+		api.FlushRequest{}, api.FlushReply{}, api.Status{}, api.Member{},
 	} {
 		wireType := reflect.TypeOf(value)
 		var expected []string

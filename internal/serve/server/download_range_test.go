@@ -20,7 +20,8 @@ func TestEveryRangeOfADownloadInPartsIsExact(t *testing.T) {
 		for last := first; last < len(whole); last++ {
 			recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
 			request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", first, last))
-			require.NoError(t, newExchange(writerWithoutDeadline{recorder}, request, &limits).runLibraryHandler(func(writer http.ResponseWriter, request *http.Request) {
+			require.NoError(t, newExchange(writerWithoutDeadline{recorder}, request,
+				&limits).runLibraryHandler(func(writer http.ResponseWriter, request *http.Request) {
 				http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(body, 0, body.countBytes()))
 			}))
 			require.True(t, bytes.Equal(recorder.Body.Bytes(), whole[first:last+1]), "bytes %d to %d are %q", first, last, recorder.Body)

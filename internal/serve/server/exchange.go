@@ -145,7 +145,8 @@ func (e *exchange) setIntegerHeader(name string, value uint64) {
 func parseInteger(name, text string, minimum uint64) (uint64, error) {
 	value, err := strconv.ParseUint(text, 10, 64)
 	if err != nil || value < minimum || value > api.MaxSequence {
-		return 0, api.NewProblem(api.CodeInvalidRequest, "%s must be an integer from %d to %d, got %.40q", name, minimum, uint64(api.MaxSequence), text)
+		return 0, api.NewProblem(api.CodeInvalidRequest,
+			"%s must be an integer from %d to %d, got %.40q", name, minimum, uint64(api.MaxSequence), text)
 	}
 	return value, nil
 }

@@ -113,7 +113,8 @@ func newFakeTaskSet(coordinator Coordinator, limits config.Limits) fakeTaskSet {
 		if spools[taskName] == nil {
 			peers := require.Value(transport.New(transport.Options{ClusterID: "test", NodeID: 1, Network: transport.TCP{}}))
 			spools[taskName] = require.Value(spool.Open(spool.Options{
-				FS: vfs.NewMem(), Directory: "spool", MaxFileBytes: limits.MaxSpooledBytes, Memory: memory, Cluster: oneNodeCluster{}, Transport: peers,
+				FS: vfs.NewMem(), Directory: "spool", MaxFileBytes: limits.MaxSpooledBytes,
+				Memory: memory, Cluster: oneNodeCluster{}, Transport: peers,
 			}))
 		}
 		return spools[taskName]
@@ -304,5 +305,7 @@ func createTokens(t *testing.T) (*auth.Verifier, map[auth.Role]string) {
 	require.NoError(t, os.WriteFile(settings.OperatorTokensFile, []byte(adminLine+"\n"+viewerLine+"\n"+backupLine), 0o600))
 	verifier, err := auth.NewVerifier(settings, slog.Default())
 	require.NoError(t, err)
-	return verifier, map[auth.Role]string{auth.RoleClient: clientToken, auth.RoleViewer: viewerToken, auth.RoleAdmin: adminToken, auth.RoleBackup: backupToken}
+	return verifier, map[auth.Role]string{
+		auth.RoleClient: clientToken, auth.RoleViewer: viewerToken, auth.RoleAdmin: adminToken, auth.RoleBackup: backupToken,
+	}
 }

@@ -148,7 +148,8 @@ func (m *memoryEstimate) recordSettings(data []byte) {
 		if m.partialSetting = append(m.partialSetting, value); len(m.partialSetting) < settingBytes {
 			continue
 		}
-		if binary.BigEndian.Uint16(m.partialSetting) == settingInitialWindowSize && binary.BigEndian.Uint32(m.partialSetting[2:]) < nonBlockingOutputBytes {
+		if binary.BigEndian.Uint16(m.partialSetting) == settingInitialWindowSize &&
+			binary.BigEndian.Uint32(m.partialSetting[2:]) < nonBlockingOutputBytes {
 			m.hasSmallWindow = true
 		}
 		m.partialSetting = m.partialSetting[:0]

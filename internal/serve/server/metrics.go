@@ -20,7 +20,8 @@ func newMetrics(registerer prometheus.Registerer, connections *connectionTable) 
 	}, func() float64 { return float64(connections.open.Len()) })
 	return &metrics{
 		shedHandshakes: factory.NewCounter(prometheus.CounterOpts{
-			Name: "acfl_http_shed_handshakes_total", Help: "Connections that were closed because no processor was free for their TLS handshake.",
+			Name: "acfl_http_shed_handshakes_total",
+			Help: "Connections that were closed because no processor was free for their TLS handshake.",
 		}),
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "acfl_http_requests_total", Help: "Replies by route and HTTP status code.",

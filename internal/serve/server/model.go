@@ -164,7 +164,8 @@ func (s *Server) serveGroupModel(e *exchange, getModel func(group uint64) (api.M
 		return err
 	}
 	if model.Group != group {
-		e.writeRedirect(http.StatusPermanentRedirect, path.Join("/v1/groups", strconv.FormatUint(model.Group, 10), path.Base(e.request.URL.Path)))
+		e.writeRedirect(http.StatusPermanentRedirect,
+			path.Join("/v1/groups", strconv.FormatUint(model.Group, 10), path.Base(e.request.URL.Path)))
 		return nil
 	}
 	if head := model.Head; head.Entry != "" {

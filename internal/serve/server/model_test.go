@@ -27,7 +27,8 @@ func TestFrozenTensorsAreServedUnlessOmitted(t *testing.T) {
 		for _, target := range []string{"GET /v1/groups/7/model", "POST /v1/clients/alice/checkins"} {
 			whole := f.sendRequest(target, nil, api.HeaderTask, "task")
 			trainable := f.sendRequest(target, nil, api.HeaderTask, "task", api.HeaderFrozen, api.FrozenOmit)
-			if string(whole.body) != "12model34" || string(trainable.body) != "model" || whole.header.Get("ETag") == trainable.header.Get("ETag") {
+			if string(whole.body) != "12model34" || string(trainable.body) != "model" ||
+				whole.header.Get("ETag") == trainable.header.Get("ETag") {
 				f.Errorf("%s: got %+v and %+v, expected two bodies with different ETags", target, whole, trainable)
 			}
 			f.requireCode(f.sendRequest(target, nil, api.HeaderTask, "task", api.HeaderFrozen, "no"), api.CodeInvalidRequest)
@@ -48,13 +49,15 @@ func TestCacheMustRevalidateModelURLWithEachToken(t *testing.T) {
 	if first.header.Get("Cache-Control") != "public, no-cache" || first.header.Get(api.HeaderVersion) != "" {
 		t.Errorf("the headers are %v, expected a public reply without a version", first.header)
 	}
-	if status := f.sendRequest(target, nil, "Authorization", authorization, "If-None-Match", testModel.ETag).status; status != http.StatusNotModified {
+	if status := f.sendRequest(target, nil, "Authorization", authorization,
+		"If-None-Match", testModel.ETag).status; status != http.StatusNotModified {
 		t.Errorf("revalidation has status %d, expected 304", status)
 	}
 	f.requireCode(f.sendRequest(target, nil, "If-None-Match", testModel.ETag), api.CodeUnauthenticated)
 	// The requests share one connection, so the earlier ones are counted once this one is answered.
 	f.sendRequest("GET /healthz", nil)
-	if byteCount := testutil.ToFloat64(f.server.metrics.bodyBytes.WithLabelValues("get_model", "reply")); int(byteCount) != len(testModel.Body) {
+	if byteCount := testutil.ToFloat64(f.server.metrics.bodyBytes.WithLabelValues("get_model",
+		"reply")); int(byteCount) != len(testModel.Body) {
 		t.Errorf("acfl_http_body_bytes_total is %v, expected %d", byteCount, len(testModel.Body))
 	}
 }

@@ -92,7 +92,8 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	identity, err := s.authorizeRequest(r, e)
 	if err != nil {
 		// A 401 is final, but a node that has not joined may have other authentication settings than the cluster.
-		if problem, isRefusal := errors.AsType[*api.Problem](err); isRefusal && problem.Code == api.CodeUnauthenticated && s.tasks.IsJoining() {
+		if problem, isRefusal := errors.AsType[*api.Problem](err); isRefusal &&
+			problem.Code == api.CodeUnauthenticated && s.tasks.IsJoining() {
 			return api.NewProblem(api.CodeUnavailable, "the node is recovering")
 		}
 		return err

@@ -30,7 +30,9 @@ func (partitionedCoordinator) AdmitUpload(context.Context, string, uint64) (int6
 
 func TestUnavailableNodeRepliesAndClosesTheConnection(t *testing.T) {
 	f := startServer(t, partitionedCoordinator{}, nil)
-	for method, path := range map[string]string{http.MethodGet: "/v1/task", http.MethodPost: "/v1/clients/a/checkins", http.MethodPut: "/v1/clients/a/updates/1"} {
+	for method, path := range map[string]string{
+		http.MethodGet: "/v1/task", http.MethodPost: "/v1/clients/a/checkins", http.MethodPut: "/v1/clients/a/updates/1",
+	} {
 		// The client reads only after it has written a body that exceeds the socket buffers.
 		request := require.Value(http.NewRequest(method, "http://"+f.address+path, bytes.NewReader(make([]byte, maxTestBodyBytes))))
 		request.Header.Set(api.HeaderTask, "task")

@@ -26,7 +26,8 @@ func convertLibraryRefusal(reply []byte, readErr error) *api.Problem {
 	_, _ = fmt.Fscan(bytes.NewReader(reply), &version, &status) // An unknown status takes the last case.
 	switch {
 	case errors.Is(readErr, errTooManyHeaderLines), status == http.StatusRequestHeaderFieldsTooLarge:
-		return api.NewProblem(api.CodeForbidden, "the request's headers exceed the limit of %d bytes or %d lines", maxHeaderBytes, maxHeaderLineCount)
+		return api.NewProblem(api.CodeForbidden,
+			"the request's headers exceed the limit of %d bytes or %d lines", maxHeaderBytes, maxHeaderLineCount)
 	case readErr != nil:
 		return api.NewProblem(api.CodeBodyTimeout, "the request's headers did not arrive within %v", headerTimeout)
 	case status == http.StatusNotImplemented, status == http.StatusHTTPVersionNotSupported:
@@ -47,7 +48,8 @@ func (c *meteredConnection) refuseRequest(stream net.Conn, problem *api.Problem)
 	writing.Go(func() {
 		body, _ := json.Marshal(problem)
 		_ = c.SetWriteDeadline(time.Now().Add(computeTimeout(c.limits, 0)))
-		_, _ = fmt.Fprintf(stream, "HTTP/1.1 %d %s\r\nContent-Type: %s\r\nContent-Length: %d\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n%s",
+		_, _ = fmt.Fprintf(stream,
+			"HTTP/1.1 %d %s\r\nContent-Type: %s\r\nContent-Length: %d\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n%s",
 			problem.Status, problem.Title, problemContentType, len(body), body)
 		_ = closeWrite(stream)
 	})

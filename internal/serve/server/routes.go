@@ -170,7 +170,8 @@ func selectTask(request *http.Request) {
 
 // isFinalPath reports whether the mux serves escapedPath without a redirect.
 func isFinalPath(escapedPath string) bool {
-	return escapedPath == dashboard.Path || escapedPath == path.Clean(escapedPath) && escapedPath != "/" && escapedPath+"/" != dashboard.Path
+	return escapedPath == dashboard.Path ||
+		escapedPath == path.Clean(escapedPath) && escapedPath != "/" && escapedPath+"/" != dashboard.Path
 }
 
 func refuseUnknownPath(e *exchange) error {

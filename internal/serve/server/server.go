@@ -193,9 +193,11 @@ func New(tasks TaskSet, options Options) (*Server, error) {
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true) // A meteredConnection hides its TLS layer.
 	s.http = &http.Server{
-		Handler:           meterRequests(s.newRouter()),
-		Protocols:         &protocols,
-		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: connectionWindowBytes, WriteByteTimeout: idleTimeout},
+		Handler:   meterRequests(s.newRouter()),
+		Protocols: &protocols,
+		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: connectionWindowBytes, WriteByteTimeout: idleTimeout,
+		},
 		ReadHeaderTimeout: headerTimeout,
 		// ReadTimeout covers a body that no handler reads; the handlers extend it for the others.
 		ReadTimeout:    options.Limits.TransferTimeout.Duration,

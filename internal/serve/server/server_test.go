@@ -33,13 +33,16 @@ func TestModelReplies(t *testing.T) {
 			api.HeaderGroup: "7", api.HeaderVersion: "12", api.HeaderTicket: "signature", api.HeaderLastSequence: "0",
 			api.HeaderSettingsVersion: "3", "ETag": `"abc"`, "Cache-Control": "private, no-cache",
 		}
-		f.requireReply(f.sendRequest(checkIn, strings.NewReader("signature"), api.HeaderTask, "t", api.HeaderHave, `"ab"`), 200, "model", header)
-		f.requireReply(f.sendRequest(checkIn, strings.NewReader("signature"), api.HeaderTask, "t", api.HeaderHave, `"abc"`), 204, "", header)
+		f.requireReply(f.sendRequest(checkIn, strings.NewReader("signature"),
+			api.HeaderTask, "t", api.HeaderHave, `"ab"`), 200, "model", header)
+		f.requireReply(f.sendRequest(checkIn, strings.NewReader("signature"),
+			api.HeaderTask, "t", api.HeaderHave, `"abc"`), 204, "", header)
 		if ticket := f.sendRequest(checkIn, nil, api.HeaderTask, "t").header[api.HeaderTicket]; ticket != nil {
 			f.Errorf("an empty check-in has the ticket header %q", ticket)
 		}
 		f.requireReply(f.sendRequest("GET /v1/groups/7/model", nil), 200, "model", map[string]string{"Vary": "Acfl-Encoding, Acfl-Frozen"})
-		f.requireReply(f.sendRequest("GET /v1/groups/7/model", nil, "If-None-Match", `"x", W/"abc"`), 304, "", map[string]string{api.HeaderVersion: "12"})
+		f.requireReply(f.sendRequest("GET /v1/groups/7/model", nil, "If-None-Match", `"x", W/"abc"`),
+			304, "", map[string]string{api.HeaderVersion: "12"})
 		f.requireReply(f.sendRequest("GET /v1/groups/2/model", nil), 308, "", map[string]string{"Location": "/v1/groups/7/model"})
 	})
 }
@@ -101,7 +104,8 @@ func TestUploadPassesItsParametersVerbatim(t *testing.T) {
 		f.requireReceipt(f.sendRequest("PUT /v1/clients/a%2Fb%20%C3%A9/updates/9007199254740991", strings.NewReader("body"),
 			api.HeaderTicket, "ticket", api.HeaderExampleCount, countText))
 		r := <-requests
-		if r.ClientID != "a/b é" || r.Sequence != api.MaxSequence || r.Ticket != "ticket" || r.ExampleCount != count || string(r.Body) != "body" {
+		if r.ClientID != "a/b é" || r.Sequence != api.MaxSequence ||
+			r.Ticket != "ticket" || r.ExampleCount != count || string(r.Body) != "body" {
 			t.Errorf("example count %q: the coordinator got %+v", countText, r)
 		}
 	}
@@ -134,7 +138,9 @@ func TestUnknownOutcomeHidesItsCauseAndHasAJitteredRetryAfter(t *testing.T) {
 		t.Errorf("Retry-After took the values %v, expected 1, 2 and 3", delays)
 	}
 	metrics := string(f.sendRequest("GET /metrics", nil).body)
-	for _, line := range []string{`acfl_http_requests_total{code="503",route="upload"} 100`, `acfl_http_problems_total{code="outcome_unknown"} 100`} {
+	for _, line := range []string{
+		`acfl_http_requests_total{code="503",route="upload"} 100`, `acfl_http_problems_total{code="outcome_unknown"} 100`,
+	} {
 		if !strings.Contains(metrics, line) {
 			t.Errorf("/metrics lacks %s", line)
 		}
@@ -176,7 +182,9 @@ func TestProfilesNeedAnAdminAndStaticPagesNoToken(t *testing.T) {
 	verifier, tokens := createTokens(t)
 	f := startServer(t, &fakeCoordinator{}, func(options *Options) { options.Verifier, options.EnableProfiling = verifier, true })
 	f.requireCode(f.sendRequest("GET /debug/pprof/heap", nil, "Authorization", "Bearer "+tokens[auth.RoleViewer]), api.CodeForbidden)
-	for target, token := range map[string]string{"GET /debug/pprof/heap": tokens[auth.RoleAdmin], "GET /dashboard/": "", "GET /healthz": ""} {
+	for target, token := range map[string]string{
+		"GET /debug/pprof/heap": tokens[auth.RoleAdmin], "GET /dashboard/": "", "GET /healthz": "",
+	} {
 		if r := f.sendRequest(target, nil, "Authorization", "bearer "+token); r.status != http.StatusOK {
 			t.Errorf("%s: status %d", target, r.status)
 		}

@@ -25,7 +25,9 @@ func TestRepeatedlyShedHTTP2ConnectionsGetEveryRefusal(t *testing.T) {
 	const requestCount = 30
 	verifier, tokens := createTokens(t)
 	var err error
-	runInSimulatedTime(t, &saturatedCoordinator{}, func(options *Options) { options.Verifier = verifier }, func(t *testing.T, listener pipeListener) {
+	runInSimulatedTime(t, &saturatedCoordinator{}, func(options *Options) {
+		options.Verifier = verifier
+	}, func(t *testing.T, listener pipeListener) {
 		var protocols http.Protocols
 		protocols.SetUnencryptedHTTP2(true)
 		var clients errgroup.Group

@@ -16,7 +16,8 @@ import (
 func TestRefusedUploadOnSlowLinkIsReadToItsEnd(t *testing.T) {
 	const bytesPerSecond, secondCount = 32 << 10, 45
 	runInSimulatedTime(t, &fakeCoordinator{}, nil, func(t *testing.T, listener pipeListener) {
-		connection := listener.startRequest(t, "PUT /v1/clients/"+refusedClientID+"/updates/1", fmt.Sprintf("Content-Length: %d\r\n", bytesPerSecond*secondCount))
+		connection := listener.startRequest(t, "PUT /v1/clients/"+refusedClientID+"/updates/1",
+			fmt.Sprintf("Content-Length: %d\r\n", bytesPerSecond*secondCount))
 		refusal := require.Value(readReply(http.ReadResponse(bufio.NewReader(connection), nil))) //nolint:bodyclose // readReply closes it.
 		require.True(t, refusal.getCode() == api.CodeOverloaded, "the reply is %s, expected a refusal", refusal.body)
 		var err error

@@ -24,7 +24,9 @@ func TestLargeModelArrivesIntactOverTLS(t *testing.T) {
 	})
 	for _, useHTTP2 := range []bool{false, true} {
 		// The certificate has no host name; this test is about the bytes.
-		client := &http.Client{Transport: &http.Transport{ForceAttemptHTTP2: useHTTP2, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+		client := &http.Client{
+			Transport: &http.Transport{ForceAttemptHTTP2: useHTTP2, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}},
+		}
 		for range 2 {
 			r, err := readReply(client.Get("https://" + f.address + "/v1/groups/7/model")) //nolint:bodyclose // readReply closes it.
 			if err != nil || !bytes.Equal(r.body, coordinator.modelBody) {

@@ -32,7 +32,9 @@ func (l pipeListener) dialPipe(context.Context, string, string) (net.Conn, error
 
 func TestDelayedAuthenticationClosesNoHTTP2Connection(t *testing.T) {
 	verifier, tokens := createTokens(t)
-	runInSimulatedTime(t, &delayedCoordinator{}, func(options *Options) { options.Verifier = verifier }, func(t *testing.T, listener pipeListener) {
+	runInSimulatedTime(t, &delayedCoordinator{}, func(options *Options) {
+		options.Verifier = verifier
+	}, func(t *testing.T, listener pipeListener) {
 		var protocols http.Protocols
 		protocols.SetUnencryptedHTTP2(true)
 		var requests errgroup.Group
@@ -60,7 +62,9 @@ func TestConnectionsThatCanBlockOutputAfterStallDelayAreBounded(t *testing.T) {
 		"large output": slices.Repeat(encodeHTTP2Frame(frameTypePing, 0, 0, "12345678"), nonBlockingOutputBytes/pingFrameBytes),
 	} {
 		t.Run(name, func(t *testing.T) {
-			runInSimulatedTime(t, &delayedCoordinator{}, func(options *Options) { options.Verifier = verifier }, func(t *testing.T, listener pipeListener) {
+			runInSimulatedTime(t, &delayedCoordinator{}, func(options *Options) {
+				options.Verifier = verifier
+			}, func(t *testing.T, listener pipeListener) {
 				var connections []net.Conn
 				var closedCount atomic.Int64
 				for range connectionCount {
@@ -82,7 +86,8 @@ func TestConnectionsThatCanBlockOutputAfterStallDelayAreBounded(t *testing.T) {
 				time.Sleep(2 * stallDelay)
 				openCount := connectionCount - closedCount.Load()
 				time.Sleep(2 * stallDelay) // The handlers return.
-				require.True(t, openCount == maxStalledConnectionCount, "%d connections are open, expected %d", openCount, maxStalledConnectionCount)
+				require.True(t, openCount == maxStalledConnectionCount,
+					"%d connections are open, expected %d", openCount, maxStalledConnectionCount)
 			})
 		})
 	}

@@ -12,7 +12,8 @@ import (
 
 func TestNoRedirectLeavesTheBasePathOfATask(t *testing.T) {
 	f := startServer(t, &fakeCoordinator{}, nil)
-	if location := f.sendRequest("GET /tasks/emoji/v1/groups/3/model", nil).header.Get("Location"); location != "/tasks/emoji/v1/groups/7/model" {
+	if location := f.sendRequest("GET /tasks/emoji/v1/groups/3/model", nil).header.Get("Location"); location !=
+		"/tasks/emoji/v1/groups/7/model" {
 		t.Errorf("a merged group redirects to %q", location)
 	}
 	for _, path := range []string{"/tasks/emoji//v1/task", "/tasks/emoji/v1/./task", "/tasks/emoji/../../v1/task"} {

@@ -26,7 +26,9 @@ func (u *upload) getName() string { return fmt.Sprintf("%d-%s", u.Sequence, u.di
 
 func (e *exchange) parseUpload() (u *upload, err error) {
 	header := e.request.Header
-	u = &upload{UploadRequest: api.UploadRequest{ClientID: e.clientID, Ticket: header.Get(api.HeaderTicket), IsCohortMember: e.isCohortMember}}
+	u = &upload{UploadRequest: api.UploadRequest{
+		ClientID: e.clientID, Ticket: header.Get(api.HeaderTicket), IsCohortMember: e.isCohortMember,
+	}}
 	if u.Sequence, err = e.parsePathInteger("sequence"); err != nil {
 		return nil, err
 	}
@@ -43,7 +45,8 @@ func (e *exchange) parseUpload() (u *upload, err error) {
 		u.digest, u.DeclaredDigest = hex.EncodeToString(digest), binary.BigEndian.Uint32(digest)
 	}
 	if !isResumed && header.Get(api.HeaderUploadOffset) != "" {
-		return nil, api.NewProblem(api.CodeInvalidRequest, "a PUT sends the whole body; with %s the method must be POST", api.HeaderUploadOffset)
+		return nil, api.NewProblem(api.CodeInvalidRequest,
+			"a PUT sends the whole body; with %s the method must be POST", api.HeaderUploadOffset)
 	}
 	if isResumed {
 		offset, err := parseInteger(api.HeaderUploadOffset, header.Get(api.HeaderUploadOffset), 1)

@@ -81,7 +81,8 @@ func TestInterruptedUploadResumesAtAnyHeldOffset(t *testing.T) {
 func TestUploadResumesWhileItsFirstConnectionIsStillOpen(t *testing.T) {
 	body := newRandomBody(1)
 	url, f := formatResumableURL(body), startServer(t, newComparingCoordinator(t, body), nil)
-	require.Value(fmt.Fprintf(f.openConnection(), "PUT %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", url, len(body), body[:copyBufferBytes]))
+	require.Value(fmt.Fprintf(f.openConnection(),
+		"PUT %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", url, len(body), body[:copyBufferBytes]))
 	require.WaitUntil(t, testTimeout, "one buffer has arrived", func() bool {
 		return f.sendRemainder(url, body, len(body)).header.Get(api.HeaderUploadOffset) == strconv.Itoa(copyBufferBytes)
 	})
@@ -128,9 +129,11 @@ func TestCompleteBodyIsKeptOnlyIfItsClientResends(t *testing.T) {
 func TestInvalidResumableRequestsAreRefused(t *testing.T) {
 	url, f := formatResumableURL(nil), startServer(t, &fakeCoordinator{}, nil)
 	for _, request := range [][2]string{
-		{"POST " + resumablePath, "1"}, {"POST " + url, ""}, {"POST " + url, "0"}, {"POST " + url, "-1"}, {"PUT " + url, "1"}, {"PUT " + url + "0", ""},
+		{"POST " + resumablePath, "1"}, {"POST " + url, ""}, {"POST " + url, "0"},
+		{"POST " + url, "-1"}, {"PUT " + url, "1"}, {"PUT " + url + "0", ""},
 	} {
 		f.requireCode(f.sendRequest(request[0], nil, api.HeaderUploadOffset, request[1]), api.CodeInvalidRequest)
 	}
-	f.requireCode(f.sendRequest("POST "+url, strings.NewReader("x"), api.HeaderUploadOffset, strconv.Itoa(maxTestBodyBytes)), api.CodeBodyTooLarge)
+	f.requireCode(f.sendRequest("POST "+url, strings.NewReader("x"),
+		api.HeaderUploadOffset, strconv.Itoa(maxTestBodyBytes)), api.CodeBodyTooLarge)
 }

@@ -16,7 +16,9 @@ func TestVerify(t *testing.T) {
 
 func checkVerification(t *testing.T, modelAge uint64) {
 	oldKey, newKey := []byte("old key"), []byte("new key")
-	issued := Ticket{Base: engine.Base{Group: 7, Version: 9, Mass: 1.5}, TaskTimeMilliseconds: 11, IssueTimeUnixSeconds: 13, ModelAge: modelAge}
+	issued := Ticket{
+		Base: engine.Base{Group: 7, Version: 9, Mass: 1.5}, TaskTimeMilliseconds: 11, IssueTimeUnixSeconds: 13, ModelAge: modelAge,
+	}
 	text, err := Keys{oldKey}.Sign(issued, "task", "client")
 	require.NoError(t, err)
 	if verified, err := (Keys{newKey, oldKey}).Verify(text, "task", "client"); err != nil || verified != issued {
@@ -41,9 +43,12 @@ func checkVerification(t *testing.T, modelAge uint64) {
 
 func TestKindsAreNotInterchangeable(t *testing.T) {
 	keys, upload := Keys{[]byte("key")}, Ticket{Base: engine.Base{Group: 7, IsLagging: true, IsInitial: true, IsEvaluator: true}}
-	evaluation := Evaluation{Request: check.Request{Group: 7, Trial: 9, RunnerUp: 2, IncludesHead: true, TaskTime: 1.5}, IssueTimeUnixSeconds: 13}
+	evaluation := Evaluation{
+		Request: check.Request{Group: 7, Trial: 9, RunnerUp: 2, IncludesHead: true, TaskTime: 1.5}, IssueTimeUnixSeconds: 13,
+	}
 	uploadText, evaluationText := require.Value(keys.Sign(upload, "task", "client")), require.Value(keys.SignEvaluation(evaluation, "task", "client"))
-	if require.Value(keys.Verify(uploadText, "task", "client")) != upload || require.Value(keys.VerifyEvaluation(evaluationText, "task", "client")) != evaluation {
+	if require.Value(keys.Verify(uploadText, "task", "client")) != upload ||
+		require.Value(keys.VerifyEvaluation(evaluationText, "task", "client")) != evaluation {
 		t.Error("a verified ticket differs from the signed one")
 	}
 	_, uploadErr := keys.Verify(evaluationText, "task", "client")

@@ -23,9 +23,11 @@ func TestLossIsNotConfirmedForBlobOfUnreachableNodes(t *testing.T) {
 			_, err := store.FindLostChunks(t.Context(), View{Voters: c.Voters[1:]}, digests)
 			require.ErrorContains(t, err, "nodes [2 3 4] do not answer")
 			require.True(t, !store.IsLostOnMajority(t.Context(), readError, digests[0][:], c.Voters), "one of 5 nodes confirms the loss")
-			require.True(t, len(require.Value(store.FindLostChunks(t.Context(), View{Voters: []uint64{5}}, digests))) == 1, "node 5 supplies the blob")
+			require.True(t,
+				len(require.Value(store.FindLostChunks(t.Context(), View{Voters: []uint64{5}}, digests))) == 1, "node 5 supplies the blob")
 			c.StartNodes(2, 3, 4)
-			require.True(t, len(require.Value(store.FindLostChunks(t.Context(), View{Voters: c.Voters[1:]}, digests))) == 0, "the blob is still lost")
+			require.True(t,
+				len(require.Value(store.FindLostChunks(t.Context(), View{Voters: c.Voters[1:]}, digests))) == 0, "the blob is still lost")
 			require.True(t, !store.IsLostOnMajority(t.Context(), readError, digests[0][:], c.Voters), "a majority still confirms the loss")
 		})
 	}
@@ -58,7 +60,8 @@ func TestLossIsNotConfirmedAfterReadError(t *testing.T) {
 					c.Nodes[id].Disk.FailOperations(errorfs.OpOpen)
 				}
 				digest := ComputeDigest(data)
-				require.True(t, !c.Nodes[1].Store.IsLostOnMajority(t.Context(), notFoundError{digest}, digest[:], c.Voters), "a majority confirms the loss")
+				require.True(t, !c.Nodes[1].Store.IsLostOnMajority(t.Context(),
+					notFoundError{digest}, digest[:], c.Voters), "a majority confirms the loss")
 				lost, _ := c.Nodes[1].Store.FindLostChunks(t.Context(), View{Voters: c.Voters}, []Digest{digest})
 				require.True(t, len(lost) == 0, "the blob counts as lost")
 			})

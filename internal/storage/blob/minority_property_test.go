@@ -126,7 +126,8 @@ func (s *schedule) canFail(id uint64) bool {
 func (s *schedule) writeChunk(voters []uint64) {
 	chunk := NewChunk(storetest.GenerateBytes(len(s.chunks), 300))
 	s.view.SettledStamp++
-	require.NoError(s.t, s.Nodes[s.selectNode(s.listRunning())].Store.Write(s.t.Context(), s.view.SettledStamp, []Chunk{chunk}, voters, PlacementFragments))
+	require.NoError(s.t, s.Nodes[s.selectNode(s.listRunning())].Store.Write(s.t.Context(),
+		s.view.SettledStamp, []Chunk{chunk}, voters, PlacementFragments))
 	s.chunks = append(s.chunks, chunk)
 }
 

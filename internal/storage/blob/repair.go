@@ -251,7 +251,9 @@ func (r *repair) sendShards(ctx context.Context, chunk Chunk, k int, receivers [
 		return nil, err
 	}
 	defer encoded.release()
-	replies, failures := r.callNodes(ctx, receivers, storeMethod, backgroundTimeout, func(node uint64) [][]byte { return encoded.requests[node] })
+	replies, failures := r.callNodes(ctx, receivers, storeMethod, backgroundTimeout, func(node uint64) [][]byte {
+		return encoded.requests[node]
+	})
 	if err := errors.Join(ctx.Err(), failures[r.nodeID]); err != nil {
 		return nil, err
 	}

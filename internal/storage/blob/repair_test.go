@@ -208,8 +208,11 @@ func TestOnlyANodesOwnShardCountsForTheMargin(t *testing.T) {
 		return segment.Key{29: 2, 30: shardCount, 31: shardIndex}
 	}
 	keys := map[uint64][]segment.Key{1: {buildKey(5, 0), buildKey(6, 0)}, 2: {buildKey(6, 0)}, 3: {buildKey(5, 2)}, 4: {buildKey(5, 3)}}
-	listed := inventory{shardIndexes: assignShardIndexes([]uint64{1, 2, 3, 4, 5}), keys: map[digestPrefix]map[uint64][]segment.Key{{}: keys}}
-	require.True(t, listed.findHolders(Digest{}).findMarginCode() == 0, "3 nodes with distinct shards have the margin, expected 4 to be required")
+	listed := inventory{
+		shardIndexes: assignShardIndexes([]uint64{1, 2, 3, 4, 5}), keys: map[digestPrefix]map[uint64][]segment.Key{{}: keys},
+	}
+	require.True(t, listed.findHolders(Digest{}).findMarginCode() == 0,
+		"3 nodes with distinct shards have the margin, expected 4 to be required")
 	keys[2] = []segment.Key{buildKey(5, 1)}
 	require.True(t, listed.findHolders(Digest{}).findMarginCode() == 2, "4 nodes with distinct shards lack the margin")
 }

@@ -94,12 +94,14 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		transport:        options.Transport,
-		nodeID:           options.NodeID,
-		records:          newLocalRecords(records),
-		cache:            options.Cache,
-		sources:          placement.NewSelector(options.Transport, options.NodeID, fetchMethod),
-		storageNodes:     &storageSelector{Selector: placement.NewSelector(options.Transport, options.NodeID, storeMethod), isLagging: map[uint64]bool{}},
+		transport: options.Transport,
+		nodeID:    options.NodeID,
+		records:   newLocalRecords(records),
+		cache:     options.Cache,
+		sources:   placement.NewSelector(options.Transport, options.NodeID, fetchMethod),
+		storageNodes: &storageSelector{
+			Selector: placement.NewSelector(options.Transport, options.NodeID, storeMethod), isLagging: map[uint64]bool{},
+		},
 		checkRepairSpace: options.CheckRepairSpace,
 		getGeneration:    options.GetGeneration,
 		backgroundBytes:  semaphore.NewWeighted(maxBackgroundBytes),

@@ -65,7 +65,8 @@ func (c testCluster) expectDurable(nodeID uint64, blobs [][]byte) {
 	c.CrashNodes(nodeID)
 	c.StartNodes(nodeID)
 	for index, expected := range blobs {
-		if data, err := c.Nodes[nodeID].Store.Get(c.t.Context(), computeManifest(expected), nil); err != nil || !bytes.Equal(data, expected) {
+		if data, err := c.Nodes[nodeID].Store.Get(c.t.Context(), computeManifest(expected), nil); err != nil ||
+			!bytes.Equal(data, expected) {
 			c.t.Fatalf("node %d: blob %d has %d bytes and error %v", nodeID, index, len(data), err)
 		}
 	}
@@ -107,14 +108,16 @@ func TestEnsureFetchesAbsentAndRepairsCorruptBlobs(t *testing.T) {
 		c.Nodes[2].Disk.FlipBit(t, blobs[7], 5)
 		for _, id := range []uint64{1, 5} {
 			store := c.Nodes[id].Store
-			require.NoError(t, errors.Join(store.Scrub(t.Context()), store.EnsureChunks(t.Context(), View{Voters: c.Voters, SettledStamp: 1}, digests, GoalCopy)))
+			require.NoError(t, errors.Join(store.Scrub(t.Context()),
+				store.EnsureChunks(t.Context(), View{Voters: c.Voters, SettledStamp: 1}, digests, GoalCopy)))
 			c.expectDurable(id, blobs)
 		}
 		c.Nodes[5].Disk.FailOperations(errorfs.OpOpen, errorfs.OpCreate, errorfs.OpFileWrite)
 		if err := c.Nodes[5].Store.EnsureChunks(t.Context(), View{SettledStamp: 2}, digests, GoalCopy); err != nil {
 			t.Fatalf("EnsureChunks of stored blobs did I/O: %v", err)
 		}
-		if err := c.Nodes[5].Store.EnsureChunks(t.Context(), View{Voters: c.Voters, SettledStamp: 2}, []Digest{{1}}, GoalCopy); !errors.Is(err, ErrNotFound) {
+		if err := c.Nodes[5].Store.EnsureChunks(t.Context(), View{Voters: c.Voters, SettledStamp: 2},
+			[]Digest{{1}}, GoalCopy); !errors.Is(err, ErrNotFound) {
 			t.Fatalf("EnsureChunks of an unknown digest returned %v", err)
 		}
 	})
@@ -131,7 +134,8 @@ func TestEnsureLiveSkipsOnlyTheBlobsThatAreNoLongerLive(t *testing.T) {
 			c.Nodes[id].Store.Collect(1, digests[:2])
 		}
 		ensureLive := func(live ...Digest) error {
-			return c.Nodes[3].Store.EnsureLive(t.Context(), View{Voters: c.Voters, SettledStamp: 1}, digests, GoalCopy, func() ([]Digest, error) { return live, nil })
+			return c.Nodes[3].Store.EnsureLive(t.Context(), View{Voters: c.Voters, SettledStamp: 1},
+				digests, GoalCopy, func() ([]Digest, error) { return live, nil })
 		}
 		laterDigest := Digest{1}
 		require.NoError(t, ensureLive(digests[0], digests[1], laterDigest))

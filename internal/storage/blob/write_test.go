@@ -61,12 +61,14 @@ func TestBlobOfDegradedClusterRegainsItsMarginWhenNodesReturn(t *testing.T) {
 		digests := []Digest{ComputeDigest(data)}
 		c.CrashNodes(6, 7, 8)
 		require.NoError(t, c.Nodes[1].Store.Write(t.Context(), 1, newChunks(data), c.Voters, PlacementFragments))
-		if size := len(require.Value(c.Nodes[2].Store.handleFetch(t.Context(), 0, digests[0][:]))); size != erasure.HeaderBytes+len(data)/2 {
+		if size := len(require.Value(c.Nodes[2].Store.handleFetch(t.Context(), 0, digests[0][:]))); size !=
+			erasure.HeaderBytes+len(data)/2 {
 			t.Fatalf("node 2 stores a fragment of %d bytes, expected half of the blob", size)
 		}
 		c.expectSurvivalOfLosses(data, 3)
 		store := c.Nodes[8].Store
-		require.NoError(t, store.EnsureChunks(t.Context(), View{Voters: c.Voters, SettledStamp: 1}, store.SelectAbsent(digests), GoalOwnShare))
+		require.NoError(t, store.EnsureChunks(t.Context(),
+			View{Voters: c.Voters, SettledStamp: 1}, store.SelectAbsent(digests), GoalOwnShare))
 		c.expectSurvivalOfLosses(data, 4)
 	})
 }
@@ -87,7 +89,8 @@ func TestFragmentsAreSmallAndFollowTheLiveSet(t *testing.T) {
 				t.Errorf("node %d stores %d bytes, expected a sixth of the blob", id, size)
 			}
 		}
-		require.NoError(t, c.Nodes[2].Store.EnsureChunks(t.Context(), View{Voters: c.Voters[1:], SettledStamp: 1}, []Digest{live}, GoalCopy))
+		require.NoError(t, c.Nodes[2].Store.EnsureChunks(t.Context(),
+			View{Voters: c.Voters[1:], SettledStamp: 1}, []Digest{live}, GoalCopy))
 		c.expectDurable(2, blobs[:1])
 	})
 }

@@ -29,10 +29,12 @@ func TestBasesStayWithinTheirLimitsAndKeepLongLivedHeads(t *testing.T) {
 			for _, base := range bases {
 				byteCount += base.BodyBytes
 			}
-			require.True(t, byteCount <= limitBytes && len(bases) <= maxBaseCount && bases[len(bases)-1] == added, "the bases are %v", bases)
+			require.True(t, byteCount <= limitBytes && len(bases) <= maxBaseCount && bases[len(bases)-1] == added,
+				"the bases are %v", bases)
 		}
 		for _, etag := range []string{"0", "1", "2"} {
-			require.True(t, slices.ContainsFunc(bases, func(base *ledgerpb.Base) bool { return base.Etag == etag }), "base %s was dropped", etag)
+			require.True(t, slices.ContainsFunc(bases, func(base *ledgerpb.Base) bool { return base.Etag == etag }),
+				"base %s was dropped", etag)
 		}
 	}
 }
@@ -40,7 +42,8 @@ func TestBasesStayWithinTheirLimitsAndKeepLongLivedHeads(t *testing.T) {
 func TestHeadsOfEqualDurationAreDroppedInOrder(t *testing.T) {
 	var bases []*ledgerpb.Base
 	for index := range uint64(10) {
-		bases = appendBase(bases, &ledgerpb.Base{Etag: fmt.Sprint(index), Body: []byte{1}, BodyBytes: 1, StartMilliseconds: 1000 * index}, 3)
+		bases = appendBase(bases,
+			&ledgerpb.Base{Etag: fmt.Sprint(index), Body: []byte{1}, BodyBytes: 1, StartMilliseconds: 1000 * index}, 3)
 	}
 	require.True(t, len(bases) == 3 && bases[0].Etag == "7", "the bases are %v, expected the last three", bases)
 }

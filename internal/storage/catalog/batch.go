@@ -112,7 +112,8 @@ func (b *Batch) splitChunks(placement blob.Placement, skipped []blob.Digest, max
 	return parts
 }
 
-// Replicate makes the blobs of batch survive the loss of any minority of voters. stamp is from the ledger (see ledger.View.GetSettledStamp).
+// Replicate makes the blobs of batch survive the loss of any minority of voters.
+// stamp is from the ledger (see ledger.View.GetSettledStamp).
 func (s *Store) Replicate(ctx context.Context, batch *Batch, stamp uint64, voters []uint64) error {
 	unchanged := s.selectUnchangedChunks(ctx, batch, stamp, voters)
 	transfers, ctx := errgroup.WithContext(ctx)

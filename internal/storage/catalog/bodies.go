@@ -84,7 +84,9 @@ func (c *bodyCache) findBody(key bodyKey) (body []byte, isCached bool) {
 
 // loadBody returns the cached body of key, or else the result of load, which is cached unless it is nil.
 // Concurrent calls with the same flights share one load.
-func (c *bodyCache) loadBody(ctx context.Context, flights *singleflight.Group, key bodyKey, load func(context.Context) ([]byte, error)) ([]byte, error) {
+func (c *bodyCache) loadBody(
+	ctx context.Context, flights *singleflight.Group, key bodyKey, load func(context.Context) ([]byte, error),
+) ([]byte, error) {
 	if body, isCached := c.findBody(key); isCached {
 		return body, nil
 	}

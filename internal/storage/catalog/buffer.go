@@ -73,7 +73,9 @@ func describeStoredBuffer(names []string, vectors map[string]engine.Vector) (rec
 		if !isStored || len(records) > 0 && !bytes.Equal(stored.digest, records[0].Digest) {
 			return nil, false
 		}
-		records = append(records, &ledgerpb.NamedVector{Name: name, Digest: stored.digest, Offset: stored.part.offset, Length: stored.part.length})
+		records = append(records, &ledgerpb.NamedVector{
+			Name: name, Digest: stored.digest, Offset: stored.part.offset, Length: stored.part.length,
+		})
 		length, totalLength = length+stored.part.length, stored.part.totalLength
 	}
 	return records, length == totalLength

@@ -25,7 +25,9 @@ func (e *recordEncoder) encodeEntry(name string, entry *registry.Entry) (model [
 func (s *Store) decodeEntry(model blobVector, record *ledgerpb.Entry) *registry.Entry {
 	entry := &registry.Entry{ID: decodeEntryID(record.GetId()), Model: model, Mass: record.GetMass(), IsChecked: record.GetChecked()}
 	if len(record.GetRegion()) > 0 {
-		entry.Coverage = registry.Coverage{Region: blobVector{store: s, digest: record.Region}, SquaredNorm: record.SquaredNorm, IsNoisy: record.Noisy}
+		entry.Coverage = registry.Coverage{
+			Region: blobVector{store: s, digest: record.Region}, SquaredNorm: record.SquaredNorm, IsNoisy: record.Noisy,
+		}
 	}
 	return entry
 }
@@ -39,7 +41,9 @@ func (e *recordEncoder) encodeEntries(record *ledgerpb.Seed, group *engine.Group
 		record.FormerEntries = append(record.FormerEntries, former)
 	}
 	for _, withdrawal := range group.Withdrawals {
-		record.Withdrawals = append(record.Withdrawals, &ledgerpb.Withdrawal{After: encodeEntryID(withdrawal.After), Last: encodeEntryID(withdrawal.Last)})
+		record.Withdrawals = append(record.Withdrawals, &ledgerpb.Withdrawal{
+			After: encodeEntryID(withdrawal.After), Last: encodeEntryID(withdrawal.Last),
+		})
 	}
 }
 
@@ -50,7 +54,9 @@ func (s *Store) decodeEntries(record *ledgerpb.Seed, group *engine.Group) {
 		group.FormerEntries = append(group.FormerEntries, s.decodeEntry(blobVector{store: s, digest: former.Model}, former.Entry))
 	}
 	for _, withdrawal := range record.Withdrawals {
-		group.Withdrawals = append(group.Withdrawals, registry.Withdrawal{After: decodeEntryID(withdrawal.After), Last: decodeEntryID(withdrawal.Last)})
+		group.Withdrawals = append(group.Withdrawals, registry.Withdrawal{
+			After: decodeEntryID(withdrawal.After), Last: decodeEntryID(withdrawal.Last),
+		})
 	}
 }
 

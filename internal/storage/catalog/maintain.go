@@ -23,7 +23,9 @@ const (
 // fetches missing blobs and collects garbage.
 func (s *Store) MaintainStorage(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.collectByLedger, s.prepareVersions, s.repairChunks, s.pruneChunks, s.resumePayloadRepairs, s.scrubPeriodically} {
+	for _, loop := range []func(context.Context){
+		s.collectByLedger, s.prepareVersions, s.repairChunks, s.pruneChunks, s.resumePayloadRepairs, s.scrubPeriodically,
+	} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

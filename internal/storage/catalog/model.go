@@ -27,7 +27,9 @@ func (s *Store) GetServedModel(ctx context.Context, state *State, group *ledgerp
 }
 
 // GetDeployedModel is GetServedModel for the model that a check-in returns. The result's Group is the client's.
-func (s *Store) GetDeployedModel(ctx context.Context, state *State, deployment engine.Deployment, encoding api.Encoding) (api.Model, error) {
+func (s *Store) GetDeployedModel(
+	ctx context.Context, state *State, deployment engine.Deployment, encoding api.Encoding,
+) (api.Model, error) {
 	model, err := s.getServedBody(ctx, state, newModelSource(state, deployment.Offer.Model, encoding))
 	model.Group, model.Version = deployment.Group, state.GetVersion()
 	return model, err
@@ -151,7 +153,8 @@ func identifyVector(vector engine.Vector) []byte {
 	case engine.Values: // Only the initial model of a decoded state has no blob.
 	case engine.Point:
 		// Release 0.3.1 served exact points, under names with the prefix "point".
-		digest = blob.ComputeDigest(fmt.Appendf(nil, "rounded point %x %x %g", identifyVector(vector.From), identifyVector(vector.To), vector.Fraction))
+		digest = blob.ComputeDigest(fmt.Appendf(nil, "rounded point %x %x %g",
+			identifyVector(vector.From), identifyVector(vector.To), vector.Fraction))
 	default:
 		return vector.(blobVector).getIdentity()
 	}
@@ -160,7 +163,8 @@ func identifyVector(vector engine.Vector) []byte {
 
 func getNameStem(name string) string { return name[:max(0, strings.LastIndexByte(name, '-'))] }
 
-// findReleasedModel returns a source with only the name, unless a check-in of one of the last versions could name the model, or it is a checkpoint.
+// findReleasedModel returns a source with only the name, unless a check-in of one of the last versions could name the
+// model, or it is a checkpoint.
 func findReleasedModel(state *State, name string) modelSource {
 	if released, found := state.releasedModels[getNameStem(name)]; found {
 		for _, encoding := range api.ListEncodings() {

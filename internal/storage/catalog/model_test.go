@@ -25,7 +25,10 @@ func TestServedModelIsItsOwnBaseOnlyIfThatSavesBytes(t *testing.T) {
 		for index := range test.unpackedTensorCount {
 			parameters[fmt.Sprint("bias", index)] = make([]float32, 4000)
 		}
-		state := &State{State: &engine.State{}, Task: require.Value(task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: parameters}))))}
+		state := &State{
+			State: &engine.State{},
+			Task:  require.Value(task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: parameters})))),
+		}
 		values := tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), state.Task.ParameterCount, 1)
 		served := modelSource{"model" + packedNameSuffix, engine.Values(values), api.EncodingPacked}
 		model := require.Value((&Store{bodies: newBodyCache(NewBodyMemory(1 << 30))}).getServedBody(t.Context(), state, served))
@@ -44,7 +47,8 @@ func TestTasksShareTheCapacityForBodiesButNoBody(t *testing.T) {
 	_, isVisibleToOther := second.findBody(key)
 	require.Value(second.loadBody(t.Context(), &second.reads, bodyKey{name: "other"}, load))
 	if _, isKept := first.findBody(key); !isVisibleToOwner || isVisibleToOther || isKept {
-		t.Errorf("isVisibleToOwner, isVisibleToOther, isKept = %t, %t, %t, expected true, false, false", isVisibleToOwner, isVisibleToOther, isKept)
+		t.Errorf("isVisibleToOwner, isVisibleToOther, isKept = %t, %t, %t, expected true, false, false",
+			isVisibleToOwner, isVisibleToOther, isKept)
 	}
 }
 

@@ -24,7 +24,9 @@ func TestOnlyLargeModelsArePackedBeforeTheirFirstRequest(t *testing.T) {
 		c := storetest.StartCluster(t, 1, func(node *storetest.Node[*blob.Store]) (*blob.Store, error) {
 			return blob.Open(blob.Options{FS: node.Disk.FS, Directory: storetest.Directory, Transport: node.Transport, NodeID: node.ID})
 		})
-		replica := require.Value(replicated.Open(consensus.Options{FS: c.Nodes[1].Disk.FS, Directory: "ledger", ClusterID: "test", NodeID: 1, Transport: c.Nodes[1].Transport}, &replay.Machine{}))
+		replica := require.Value(replicated.Open(consensus.Options{
+			FS: c.Nodes[1].Disk.FS, Directory: "ledger", ClusterID: "test", NodeID: 1, Transport: c.Nodes[1].Transport,
+		}, &replay.Machine{}))
 		defer replica.Replica.Close()
 		for parameterCount, expected := range map[int]bool{1000: false, client.MinPackedParameterCount: true} {
 			s, parameters := NewStore(replica, c.Nodes[1].Store, nil, NewBodyMemory(1<<30), nil), make([]float32, parameterCount)
@@ -34,11 +36,15 @@ func TestOnlyLargeModelsArePackedBeforeTheirFirstRequest(t *testing.T) {
 			definition := require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": parameters}}))
 			groups := map[uint64]*engine.Group{1: {Head: &registry.Entry{Model: blobVector{store: s, digest: digest}}}}
 			state := &State{State: &engine.State{Groups: groups}, Task: require.Value(task.Parse(definition)), View: &ledger.View{
-				Control: &ledgerpb.Control{Task: &ledgerpb.Task{}}, Catalog: &ledgerpb.Catalog{Seeds: []*ledgerpb.Seed{{Id: 1, ServedModel: digest}, {Id: 2, Spare: true}}},
+				Control: &ledgerpb.Control{Task: &ledgerpb.Task{}}, Catalog: &ledgerpb.Catalog{
+					Seeds: []*ledgerpb.Seed{{Id: 1, ServedModel: digest}, {Id: 2, Spare: true}},
+				},
 			}}
 			s.latest.Store(state)
 			require.NoError(t, s.PrepareVersion(t.Context(), state.View))
-			if _, isPacked := s.bodies.findBody(bodyKey{name: state.FormatModelName(blobVector{store: s, digest: digest}, api.EncodingPacked)}); isPacked != expected {
+			if _, isPacked := s.bodies.findBody(bodyKey{
+				name: state.FormatModelName(blobVector{store: s, digest: digest}, api.EncodingPacked),
+			}); isPacked != expected {
 				t.Errorf("with %d parameters isPacked is %t, expected %t", parameterCount, isPacked, expected)
 			}
 		}

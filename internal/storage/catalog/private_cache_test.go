@@ -18,13 +18,17 @@ import (
 // createPrivateState returns a state with two served models, and their names.
 func createPrivateState(encoding api.Encoding) (state *State, requested, other string) {
 	state = &State{
-		State:          &engine.State{Privacy: &privacy.Mechanism{}},
-		View:           &ledger.View{Control: &ledgerpb.Control{Task: &ledgerpb.Task{Id: "private"}}},
-		Task:           require.Value(task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0}}})))),
+		State: &engine.State{Privacy: &privacy.Mechanism{}},
+		View:  &ledger.View{Control: &ledgerpb.Control{Task: &ledgerpb.Task{Id: "private"}}},
+		Task: require.Value(
+			task.Parse(require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0}}})))),
 		releasedModels: map[string]releasedModel{},
 	}
 	addServedModel := func(fraction float32) (name string) {
-		model := engine.Point{From: engine.Values{0}, To: engine.Values{1}, Fraction: fraction, Geometry: &tensor.Geometry{Length: 1}, Reference: []float32{0}}
+		model := engine.Point{
+			From: engine.Values{0}, To: engine.Values{1}, Fraction: fraction,
+			Geometry: &tensor.Geometry{Length: 1}, Reference: []float32{0},
+		}
 		state.releasedModels[formatNameStem(state.View, model)] = releasedModel{vector: model, isCurrent: true}
 		return state.FormatModelName(model, encoding)
 	}

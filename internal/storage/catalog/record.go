@@ -45,7 +45,9 @@ func (s *Store) DecodeSeeds(ctx context.Context, records []*ledgerpb.Seed, signa
 }
 
 // decodeSeeds gives the seeds resetSeedIDs a random centroid.
-func (s *Store) decodeSeeds(ctx context.Context, records []*ledgerpb.Seed, signatureSize int, resetSeedIDs []uint64) (*DecodedSeeds, error) {
+func (s *Store) decodeSeeds(
+	ctx context.Context, records []*ledgerpb.Seed, signatureSize int, resetSeedIDs []uint64,
+) (*DecodedSeeds, error) {
 	groups, err := s.decodeGroups(records)
 	if err != nil {
 		return nil, err
@@ -197,7 +199,8 @@ func (e *recordEncoder) encodeGroup(ctx context.Context, record *ledgerpb.Seed, 
 	}
 	for _, checkpoint := range group.Checkpoints {
 		stored := &ledgerpb.Checkpoint{
-			Version: checkpoint.Version, TaskTimeMilliseconds: uint64(math.Round(1000 * checkpoint.TaskTime)), ServedMass: checkpoint.ServedMass,
+			Version: checkpoint.Version, TaskTimeMilliseconds: uint64(math.Round(1000 * checkpoint.TaskTime)),
+			ServedMass: checkpoint.ServedMass,
 		}
 		stored.ServedModel, stored.Entry = e.encodeEntry("checkpoint", checkpoint.Entry)
 		if fold := checkpoint.Fold; fold != nil {

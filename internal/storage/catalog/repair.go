@@ -38,7 +38,8 @@ func (s *Store) scanPeriodically(ctx context.Context, scan func(view *ledger.Vie
 }
 
 // EnsureLiveBlobs returns once each chunk of the current catalog is dropped by a later one, or on this node's disk: whole if every node
-// reads it, and otherwise as goal requires. It does not wait for the chunks of later catalogs, which epochs can write faster than this node fetches them.
+// reads it, and otherwise as goal requires. It does not wait for the chunks of later catalogs, which epochs can write
+// faster than this node fetches them.
 func (s *Store) EnsureLiveBlobs(ctx context.Context, goal blob.Goal) error {
 	view, err := s.ledger.ReadView(ctx)
 	if err != nil {

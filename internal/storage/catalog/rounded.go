@@ -29,7 +29,8 @@ func decodeRoundedModel(blocks []byte, initial []float32) ([]float32, error) {
 		blocks = blocks[blockHeaderBytes+2*count:]
 	}
 	if len(blocks) > 0 || len(values) != len(initial) {
-		return nil, fmt.Errorf("rounded model has %d values and %d further bytes, expected %d values", len(values), len(blocks), len(initial))
+		return nil, fmt.Errorf("rounded model has %d values and %d further bytes, expected %d values",
+			len(values), len(blocks), len(initial))
 	}
 	return values, nil
 }

@@ -82,7 +82,8 @@ func (s Settings) validatePrivacy() error {
 		return errors.New("a private task cannot have the setting metrics, since reported values have no noise")
 	}
 	if s.isPrivate && s.Pacing.MaxGroupUpdatesPerHour > 0 {
-		return errors.New("a private task cannot have pacing.max_group_updates_per_hour, since a deferral would reveal other clients' rounds")
+		return errors.New(
+			"a private task cannot have pacing.max_group_updates_per_hour, since a deferral would reveal other clients' rounds")
 	}
 	return nil
 }

@@ -144,8 +144,10 @@ func (s *Store) decodeRecords(ctx context.Context, view *ledger.View, previous *
 		return nil, err
 	}
 	state.State = &engine.State{
-		Layout: engine.GetLayout(state.Task), Version: state.GetVersion(), TaskTime: state.GetTaskTime(), ClientCount: view.Counters.CountActiveClients(),
-		NextSeedID: view.Catalog.NextSeedId, Pool: grouping.NewPool(settings.Grouping, decoded.Seeds), Groups: decoded.Groups, InitialModel: engine.Values(state.Task.InitialParameters),
+		Layout: engine.GetLayout(state.Task), Version: state.GetVersion(),
+		TaskTime: state.GetTaskTime(), ClientCount: view.Counters.CountActiveClients(),
+		NextSeedID: view.Catalog.NextSeedId, Pool: grouping.NewPool(settings.Grouping, decoded.Seeds),
+		Groups: decoded.Groups, InitialModel: engine.Values(state.Task.InitialParameters),
 	}
 	state.ReplacedVersion = view.Control.Task.GetReplacedVersion()
 	if state.NodeCount = len(view.Control.Voters); view.IsPrivate() {

@@ -65,7 +65,8 @@ func openS3(bucketPath string, getVariable func(string) string) (Store, error) {
 		return nil, err
 	}
 	credentials := aws.Credentials{
-		AccessKeyID: getValue(AccessKeyVariable), SecretAccessKey: getValue(SecretKeyVariable), SessionToken: getValue(sessionTokenVariable),
+		AccessKeyID: getValue(AccessKeyVariable), SecretAccessKey: getValue(SecretKeyVariable),
+		SessionToken: getValue(sessionTokenVariable),
 	}
 	client := s3.New(s3.Options{
 		// With the path style, the bucket's name does not change the host.

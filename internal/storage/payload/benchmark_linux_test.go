@@ -143,7 +143,8 @@ func (l load) runEpochs(b *testing.B, c *loopbackCluster, firstStamp, epochCount
 			binary.LittleEndian.PutUint64(key.Attempt[:], rand.Uint64())
 			keys = append(keys, key)
 			uploads.Go(func() {
-				if err := c.stores[rand.IntN(l.ingressCount)].Replicate(context.Background(), key, l.getPayload(key), c.voters); err != nil {
+				if err := c.stores[rand.IntN(l.ingressCount)].Replicate(context.Background(),
+					key, l.getPayload(key), c.voters); err != nil {
 					b.Error(err)
 				}
 				mutex.Lock()
@@ -192,7 +193,9 @@ func runWithEachCoding(b *testing.B, name string, benchmark func(*testing.B, Opt
 // The loads with one ingress offer it a twelfth of the cluster's target rate,
 // so that the process does about the work of one machine.
 func BenchmarkReplicate(b *testing.B) {
-	for _, l := range []load{{216_000, 433, 1, 12}, {60_000, 833, 1, 12}, {216_000, 667, 12, 12}, {216_000, 667, 7, 7}, {60_000, 4000, 12, 12}} {
+	for _, l := range []load{
+		{216_000, 433, 1, 12}, {60_000, 833, 1, 12}, {216_000, 667, 12, 12}, {216_000, 667, 7, 7}, {60_000, 4000, 12, 12},
+	} {
 		name := fmt.Sprintf("bytes=%d,rate=%d,ingresses=%d,up=%d", l.payloadBytes, l.ratePerSecond, l.ingressCount, l.upCount)
 		runWithEachCoding(b, name, func(b *testing.B, options Options) {
 			c := startLoopbackCluster(b, l.upCount, options)

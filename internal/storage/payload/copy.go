@@ -11,7 +11,8 @@ import (
 	"github.com/acfl/acfl/internal/storage/quorum"
 )
 
-// StoreCopies returns nil once this node, which must be one of voters, has synced a whole copy of each payload of keys that ConfirmLoss does not find lost.
+// StoreCopies returns nil once this node, which must be one of voters, has synced a whole copy of each payload of keys
+// that ConfirmLoss does not find lost.
 func (s *Store) StoreCopies(ctx context.Context, keys []Key, voters []uint64) error {
 	if !slices.Contains(voters, s.nodeID) {
 		return fmt.Errorf("node %d is not one of the voters %v", s.nodeID, voters)
@@ -33,9 +34,12 @@ func (s *Store) storeCopy(ctx context.Context, key Key, sortedVoters []uint64) e
 	if err != nil {
 		return s.ConfirmLoss(ctx, []Key{key}, sortedVoters)
 	}
-	encoding := erasure.Encoding{Code: erasure.Code{DataShardCount: 1, ShardCount: len(sortedVoters)}, ID: key.computeID(data), DataBytes: len(data)}
+	encoding := erasure.Encoding{
+		Code: erasure.Code{DataShardCount: 1, ShardCount: len(sortedVoters)}, ID: key.computeID(data), DataBytes: len(data),
+	}
 	outcome := make(chan error, 1)
-	t, err := s.newTransfer(&distribution{Layout: quorum.NewLayout(sortedVoters, 1), key: key, encoding: encoding}, data, func(_ uint64, err error) { outcome <- err })
+	t, err := s.newTransfer(&distribution{Layout: quorum.NewLayout(sortedVoters, 1), key: key, encoding: encoding},
+		data, func(_ uint64, err error) { outcome <- err })
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,8 @@ import (
 	"github.com/acfl/acfl/internal/cluster/transport"
 )
 
-// fetchReadableMethod is fetchMethod, but it fails if any fragment has a read error that may be transient. A corrupt record counts as absent.
+// fetchReadableMethod is fetchMethod, but it fails if any fragment has a read error that may be transient.
+// A corrupt record counts as absent.
 var fetchReadableMethod = transport.Method{Name: "payload.fetch_readable.1", Bulk: true}
 
 // ConfirmLoss returns nil only if every one of nodes answers, and their fragments give none of the payloads of keys.

@@ -50,7 +50,10 @@ type marginTracker struct {
 }
 
 func newMarginTracker(isReachable func(node uint64) bool) *marginTracker {
-	return &marginTracker{isReachable: isReachable, hasWork: make(chan struct{}, 1), incomplete: map[Key]*distribution{}, nodeRetryTimes: map[uint64]time.Time{}}
+	return &marginTracker{
+		isReachable: isReachable, hasWork: make(chan struct{}, 1),
+		incomplete: map[Key]*distribution{}, nodeRetryTimes: map[uint64]time.Time{},
+	}
 }
 
 func (m *marginTracker) trackPayload(d *distribution) {
@@ -87,7 +90,8 @@ func (m *marginTracker) finishDelivery(d *distribution, node uint64, err error) 
 	}
 }
 
-// recordRepairOutcome starts the backoff of node if err is a refusal or a timeout. An unreachable node is asked as soon as it is reachable again.
+// recordRepairOutcome starts the backoff of node if err is a refusal or a timeout.
+// An unreachable node is asked as soon as it is reachable again.
 func (m *marginTracker) recordRepairOutcome(node uint64, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

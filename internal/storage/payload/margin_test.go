@@ -58,7 +58,8 @@ func TestWaitForMarginCoversFragmentsThatSenderDropped(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		err := c.Nodes[1].Store.WaitForMargin(ctx)
-		require.True(t, errors.Is(err, context.DeadlineExceeded), "WaitForMargin returned %v before the first sync of node 3, expected a timeout", err)
+		require.True(t, errors.Is(err, context.DeadlineExceeded),
+			"WaitForMargin returned %v before the first sync of node 3, expected a timeout", err)
 		c.Nodes[3].Disk.SetFault(nil)
 		require.NoError(t, c.Nodes[1].Store.WaitForMargin(t.Context()))
 		c.expectSurvivalOfLosses(2)

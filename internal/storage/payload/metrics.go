@@ -21,7 +21,8 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 			Name: "acfl_payload_late_fragments_total", Help: "Fragments whose storage node exceeded the hedge delay.",
 		}),
 		reencodings: factory.NewCounter(prometheus.CounterOpts{
-			Name: "acfl_payload_reencodings_total", Help: "Payloads sent again with fewer data shards, because too few storageNodes answered.",
+			Name: "acfl_payload_reencodings_total",
+			Help: "Payloads sent again with fewer data shards, because too few storageNodes answered.",
 		}),
 	}
 }

@@ -16,7 +16,9 @@ const maxConcurrentFetches = 64
 // disk or on voters. The calls are serial and in no fixed order, and visit must
 // not modify data. missing lists the indexes of the other keys in ascending
 // order; they may still exist on nodes that did not answer.
-func (s *Store) Read(ctx context.Context, keys []Key, voters []uint64, visit func(index int, data []byte) error) (missing []int, err error) {
+func (s *Store) Read(
+	ctx context.Context, keys []Key, voters []uint64, visit func(index int, data []byte) error,
+) (missing []int, err error) {
 	var uncached []int
 	for index, key := range keys {
 		if err := ctx.Err(); err != nil {

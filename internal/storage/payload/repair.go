@@ -78,7 +78,9 @@ func (s *Store) repairPayloads(ctx context.Context, repairs map[*distribution][]
 	return hasSucceeded
 }
 
-func (s *Store) newRepairTransfer(ctx context.Context, d *distribution, reportOutcome func(node uint64, err error)) (_ *transfer, err error) {
+func (s *Store) newRepairTransfer(
+	ctx context.Context, d *distribution, reportOutcome func(node uint64, err error),
+) (_ *transfer, err error) {
 	data, isCached := s.cache.getPayload(d.key)
 	if !isCached {
 		if data, err = s.fetchPayload(ctx, d.key, d.Voters); err != nil {

@@ -66,7 +66,9 @@ func (s *Store) resumeRepair(ctx context.Context, key Key, sortedVoters []uint64
 	}
 	var best *distribution
 	for encoding, nodes := range holders {
-		d := &distribution{Layout: quorum.NewLayout(sortedVoters, encoding.DataShardCount), key: key, encoding: encoding, syncedNodes: nodes}
+		d := &distribution{
+			Layout: quorum.NewLayout(sortedVoters, encoding.DataShardCount), key: key, encoding: encoding, syncedNodes: nodes,
+		}
 		if best == nil || d.countMissingFragments() < best.countMissingFragments() {
 			best = d
 		}

@@ -266,7 +266,8 @@ func TestLaggingStorageNodeIsHedgedAtOnceUntilItRecovers(t *testing.T) {
 				c.replicatePayloads(1, 1)
 				elapsed, isLeaderAsked := time.Since(startTime), c.fetchLocal(c.keys[len(c.keys)-1])[leader-1] != nil
 				if elapsed >= sender.selector.GetHedgeDelay() || isLeaderAsked != (syncDelay > 0) {
-					t.Fatalf("with a sync delay of %v, a payload took %v of simulated time, and isLeaderAsked is %t", syncDelay, elapsed, isLeaderAsked)
+					t.Fatalf("with a sync delay of %v, a payload took %v of simulated time, and isLeaderAsked is %t",
+						syncDelay, elapsed, isLeaderAsked)
 				}
 			}
 		}
@@ -504,7 +505,8 @@ func TestReadStopsOnVisitorErrorAndCancellation(t *testing.T) {
 	runWithCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.replicatePayloads(1, 100)
 		expected := errors.New("visitor failed")
-		if _, err := c.Nodes[2].Store.Read(t.Context(), c.keys, c.Voters, func(int, []byte) error { return expected }); !errors.Is(err, expected) {
+		if _, err := c.Nodes[2].Store.Read(t.Context(), c.keys, c.Voters,
+			func(int, []byte) error { return expected }); !errors.Is(err, expected) {
 			t.Fatalf("Read returned %v", err)
 		}
 		ctx, cancel := context.WithCancel(t.Context())

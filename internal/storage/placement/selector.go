@@ -66,7 +66,9 @@ type Ranking struct {
 
 // NewSelector returns a Selector for the calls of method from the node nodeID.
 func NewSelector(t *transport.Transport, nodeID uint64, method transport.Method) *Selector {
-	return &Selector{transport: t, nodeID: nodeID, method: method, medianLatency: minHedgeDelay / hedgeMultiplier, penalties: map[uint64]penalty{}}
+	return &Selector{
+		transport: t, nodeID: nodeID, method: method, medianLatency: minHedgeDelay / hedgeMultiplier, penalties: map[uint64]penalty{},
+	}
 }
 
 // RankNodes returns the order in which to ask nodes.
@@ -176,7 +178,9 @@ var ErrExhausted = errors.New("no further node to ask")
 // the replies to consume, one at a time. It keeps one call in flight,
 // then as many as consume last returned, and succeeds when that is zero. A call
 // that is slow stays in flight, but the next node is asked as well.
-func (s *Selector) GatherReplies(ctx context.Context, ranked []uint64, consume func(reply []byte) (neededCount int), parts ...[]byte) error {
+func (s *Selector) GatherReplies(
+	ctx context.Context, ranked []uint64, consume func(reply []byte) (neededCount int), parts ...[]byte,
+) error {
 	type outcome struct {
 		node  uint64
 		reply []byte

@@ -21,7 +21,8 @@ type Transfer interface {
 type Layout struct {
 	// Voters is sorted, and must not be modified.
 	Voters []uint64
-	// TargetNodeCount storage nodes make the data durable and give it its margin. Write does not wait for the margin of an odd number of voters.
+	// TargetNodeCount storage nodes make the data durable and give it its margin.
+	// Write does not wait for the margin of an odd number of voters.
 	TargetNodeCount int
 }
 

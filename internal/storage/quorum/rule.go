@@ -51,7 +51,10 @@ func NewLayout(sortedVoters []uint64, dataShardCount int) Layout {
 }
 
 func (r rule) newLayout(sortedVoters []uint64, dataShardCount int) Layout {
-	return Layout{Voters: sortedVoters, TargetNodeCount: min(r.countStorageNodes(dataShardCount)+countMarginNodes(len(sortedVoters)), len(sortedVoters))}
+	return Layout{
+		Voters:          sortedVoters,
+		TargetNodeCount: min(r.countStorageNodes(dataShardCount)+countMarginNodes(len(sortedVoters)), len(sortedVoters)),
+	}
 }
 
 // countDataShards returns the most data shards that storageNodeCount nodes make durable, and at least 1.

@@ -142,7 +142,8 @@ func (w *write) chooseDataShardCount(rule rule, ranking placement.Ranking, limit
 	}
 	forReachable := min(limit, rule.countDataShards(storageNodeCount))
 	forHealthy := rule.countDataShards(ranking.HealthyCount)
-	extraBytes := w.computeRoundBytes(forHealthy, rule.countStorageNodes(forHealthy)) - w.computeRoundBytes(forReachable, rule.countStorageNodes(forReachable))
+	extraBytes := w.computeRoundBytes(forHealthy, rule.countStorageNodes(forHealthy)) -
+		w.computeRoundBytes(forReachable, rule.countStorageNodes(forReachable))
 	// The bytes of a later round are either accounted for by handleTimeout, or required by failures.
 	if forHealthy < forReachable && (len(w.rounds) > 0 || w.allowExtraBytes(extraBytes)) {
 		return forHealthy

@@ -91,8 +91,10 @@ func checkDurability(t *testing.T, c *fakeCluster, fanout Fanout, maxDataShardCo
 	if 4*c.reachableCount <= 3*c.voterCount {
 		lostCount = (c.voterCount - 1) / 2
 	}
-	if 2*bits.OnesCount64(c.storageNodeMask) <= c.voterCount || c.countSurvivingShards(lostCount) < result.DataShardCount || result.DataShardCount > maxDataShardCount {
-		t.Fatalf("cluster %+v, fanout %d: %d data shards are not on a majority, or do not survive %d losses", c, fanout, result.DataShardCount, lostCount)
+	if 2*bits.OnesCount64(c.storageNodeMask) <= c.voterCount ||
+		c.countSurvivingShards(lostCount) < result.DataShardCount || result.DataShardCount > maxDataShardCount {
+		t.Fatalf("cluster %+v, fanout %d: %d data shards are not on a majority, or do not survive %d losses",
+			c, fanout, result.DataShardCount, lostCount)
 	}
 }
 

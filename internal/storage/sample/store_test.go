@@ -19,7 +19,9 @@ import (
 const signatureBytes = 100
 
 func addRecord(s *Store, client int, group uint64, seenAt float64) {
-	record := &samplepb.Record{Client: fmt.Append(nil, client), Signature: make([]byte, signatureBytes), Group: group, SeenAt: seenAt, ArrivedAt: seenAt}
+	record := &samplepb.Record{
+		Client: fmt.Append(nil, client), Signature: make([]byte, signatureBytes), Group: group, SeenAt: seenAt, ArrivedAt: seenAt,
+	}
 	s.AddRecords([]*samplepb.Record{record}, 80*signatureBytes)
 }
 

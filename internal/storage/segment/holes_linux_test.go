@@ -68,7 +68,8 @@ func deleteInRandomOrder(t *testing.T, seed uint64, minBytes int) (writtenBytes,
 			}
 		}
 		space := s.GetSpace()
-		if limit := space.LiveBytes + int64(4*blockBytes*len(live)); space.GarbageBytes != 0 || max(allocatedBytes, space.FileBytes) > limit {
+		if limit := space.LiveBytes + int64(4*blockBytes*len(live)); space.GarbageBytes != 0 ||
+			max(allocatedBytes, space.FileBytes) > limit {
 			t.Fatalf("round %d: the files take %d bytes, expected at most %d, with space %+v", round, allocatedBytes, limit, space)
 		}
 		if round%3 == 0 || len(live) == 0 {

@@ -24,7 +24,8 @@ func newMetrics(s *Store) metrics {
 	newGauge("live_bytes", "Bytes of stored records.", func(space Space) int64 { return space.LiveBytes })
 	newGauge("garbage_bytes", "Bytes of collected records that are still on disk.", func(space Space) int64 { return space.GarbageBytes })
 	newGauge("available_bytes", "Free bytes of the file system.", func(space Space) int64 { return space.AvailableBytes })
-	newGauge("reserved_bytes", "Free bytes below which the store refuses new records.", func(space Space) int64 { return space.ReservedBytes })
+	newGauge("reserved_bytes", "Free bytes below which the store refuses new records.",
+		func(space Space) int64 { return space.ReservedBytes })
 	return metrics{
 		writtenBytes:   newCounter("written_bytes_total", "Bytes written to segment files."),
 		compactedBytes: newCounter("compacted_bytes_total", "Bytes of live records copied by compaction."),

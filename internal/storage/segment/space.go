@@ -65,7 +65,8 @@ func (s *Store) isShortOfSpace() bool {
 // checkSpace requires mutex.
 func (s *Store) checkSpace(size int64, addedCount int) error {
 	if reservedBytes := s.options.GetReservedBytes(len(s.index) + addedCount); s.availableBytes-size < reservedBytes {
-		return fmt.Errorf("%w: %d MiB are free, and the %s store must leave %d MiB free", ErrNoSpace, s.availableBytes>>20, s.options.Name, reservedBytes>>20)
+		return fmt.Errorf("%w: %d MiB are free, and the %s store must leave %d MiB free",
+			ErrNoSpace, s.availableBytes>>20, s.options.Name, reservedBytes>>20)
 	}
 	return nil
 }

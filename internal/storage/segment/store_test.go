@@ -301,7 +301,9 @@ func TestOpenRefusesUnknownFormatVersion(t *testing.T) {
 
 func TestRecordsSurviveReopenOnTheRealFileSystem(t *testing.T) {
 	options := Options{Directory: t.TempDir() + "/nested/store", SegmentBytes: testSegmentBytes}
-	records := []Record{{Key: Key{9, 9, 9}, Stamp: 9, Body: storetest.GenerateBytes(1, 3*writeBufferBytes+1)}, {Key: Key{8, 8, 8}, Stamp: 9}}
+	records := []Record{
+		{Key: Key{9, 9, 9}, Stamp: 9, Body: storetest.GenerateBytes(1, 3*writeBufferBytes+1)}, {Key: Key{8, 8, 8}, Stamp: 9},
+	}
 	for round := range 3 {
 		s, err := Open(options)
 		require.NoError(t, err)

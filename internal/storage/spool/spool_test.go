@@ -57,7 +57,8 @@ func runCluster(t *testing.T, memoryBytes, maxFileBytes int64, test func(*testin
 			}))
 			defer peers.Close()
 			s := require.Value(Open(Options{
-				FS: vfs.NewMem(), Directory: "spool", MaxFileBytes: maxFileBytes, Memory: NewMemory(memoryBytes, 8, nil), Cluster: c, Transport: peers,
+				FS: vfs.NewMem(), Directory: "spool", MaxFileBytes: maxFileBytes,
+				Memory: NewMemory(memoryBytes, 8, nil), Cluster: c, Transport: peers,
 			}))
 			peers.SetPeers(addresses)
 			require.NoError(t, peers.Start())
@@ -94,7 +95,9 @@ func (c *testCluster) findLength(t *testing.T, clientID string) int64 {
 }
 
 // sendAttempt continues content on s, and is interrupted at random. It returns the loaded body once that is complete.
-func sendAttempt(ctx context.Context, s *Spool, clientID string, content []byte, random *rand.Rand, sentBytes *atomic.Int64) ([]byte, error) {
+func sendAttempt(
+	ctx context.Context, s *Spool, clientID string, content []byte, random *rand.Rand, sentBytes *atomic.Int64,
+) ([]byte, error) {
 	prefix := s.FindPrefix(ctx, clientID, testName, int64(len(content)))
 	body := s.NewBody(clientID, []int64{int64(len(content)), -1}[random.IntN(2)])
 	isComplete := false
@@ -133,7 +136,8 @@ func TestRandomlyInterruptedUploadsArriveIntactWithinTheLimits(t *testing.T) {
 					source, content := rand.NewChaCha8([32]byte{byte(index)}), make([]byte, testBodyBytes)
 					require.Value(source.Read(content))
 					for random := rand.New(source); ; {
-						if data, err := sendAttempt(t.Context(), c.spools[random.IntN(3)], fmt.Sprint(index), content, random, &sentBytes); err == nil {
+						if data, err := sendAttempt(t.Context(), c.spools[random.IntN(3)],
+							fmt.Sprint(index), content, random, &sentBytes); err == nil {
 							if !bytes.Equal(data, content) {
 								t.Errorf("the body of client %d differs", index)
 							}
@@ -145,7 +149,8 @@ func TestRandomlyInterruptedUploadsArriveIntactWithinTheLimits(t *testing.T) {
 			for ; completedCount.Load() < clientCount; time.Sleep(100 * time.Millisecond) {
 				synctest.Wait()
 				for _, s := range c.spools {
-					if fileBytes, usedBytes := countStoredBytes(s), s.Memory.GetUsedBytes(); fileBytes > maxFileBytes || usedBytes > memoryBytes {
+					if fileBytes, usedBytes := countStoredBytes(s), s.Memory.GetUsedBytes(); fileBytes > maxFileBytes ||
+						usedBytes > memoryBytes {
 						t.Errorf("the files hold %d bytes, and the memory %d", fileBytes, usedBytes)
 					}
 				}
@@ -210,7 +215,8 @@ func TestErasureDeletesBodiesOnEveryNode(t *testing.T) {
 		c.spools[0].DiscardClient(t.Context(), "erased")
 		_, err := arriving.Write([]byte{1})
 		require.ErrorIs(t, err, ErrDiscarded)
-		require.True(t, countStoredBytes(c.spools[0])+countStoredBytes(c.spools[1]) == 2*testBodyBytes, "expected only the other client's bodies")
+		require.True(t, countStoredBytes(c.spools[0])+countStoredBytes(c.spools[1]) == 2*testBodyBytes,
+			"expected only the other client's bodies")
 		c.erasedEpoch.Store(c.GetOpenEpoch())
 		time.Sleep(sweepInterval + limitInterval)
 		require.True(t, countStoredBytes(c.spools[2]) == testBodyBytes, "the isolated node did not follow the ledger")

@@ -20,7 +20,8 @@ func BuildCommand(t testing.TB, repositoryRoot, sourcePattern, classPath string)
 	// The test cache notices a change only in the directories that this process lists.
 	require.Value(os.ReadDir(filepath.Join(repositoryRoot, "clients/java/src/main/java/acfl")))
 	jar := filepath.Join(t.TempDir(), "acfl.jar")
-	build := exec.Command(filepath.Join(repositoryRoot, "scripts/build-java"), append([]string{jar}, require.Value(filepath.Glob(sourcePattern))...)...)
+	build := exec.Command(filepath.Join(repositoryRoot, "scripts/build-java"),
+		append([]string{jar}, require.Value(filepath.Glob(sourcePattern))...)...)
 	if classPath != "" {
 		build.Env = append(os.Environ(), "CLASSPATH="+classPath)
 		jar += string(filepath.ListSeparator) + classPath

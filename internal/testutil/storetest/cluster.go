@@ -39,7 +39,9 @@ func FormatHost(nodeID uint64) string {
 
 // StartCluster starts the nodes 1 to nodeCount, and stops them when the test ends.
 func StartCluster[Store io.Closer](t testing.TB, nodeCount uint64, openStore func(*Node[Store]) (Store, error)) *Cluster[Store] {
-	c := &Cluster[Store]{Network: memnet.New(1), Nodes: map[uint64]*Node[Store]{}, t: t, openStore: openStore, addresses: map[uint64]string{}}
+	c := &Cluster[Store]{
+		Network: memnet.New(1), Nodes: map[uint64]*Node[Store]{}, t: t, openStore: openStore, addresses: map[uint64]string{},
+	}
 	c.Network.SetDelay(time.Millisecond, time.Millisecond)
 	for id := uint64(1); id <= nodeCount; id++ {
 		c.Voters = append(c.Voters, id)

@@ -89,7 +89,8 @@ func (a *ager) runRounds(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("round %d: %w", index+1, err)
 		}
-		fmt.Fprintf(a.Progress, "%4.0f s: round %d of %d, %d hours before the end\n", time.Since(startTime).Seconds(), index+1, len(roundAges), age)
+		fmt.Fprintf(a.Progress, "%4.0f s: round %d of %d, %d hours before the end\n",
+			time.Since(startTime).Seconds(), index+1, len(roundAges), age)
 	}
 	after, err := a.flushAndGetStatus(ctx)
 	applied, acknowledged := after.AppliedUpdateCount-before.AppliedUpdateCount, len(roundAges)*clientsPerRound*a.Config.GroupCount

@@ -40,7 +40,8 @@ func TestEveryCheckInDownloadsItsBaseUnlessClientsKeepThem(t *testing.T) {
 			assertVerified(t, report)
 			isExpected := wholeCount.Load() == report.AcknowledgedCount && differenceCount.Load() == 0
 			if clientCount := uint64(config.ClientCount); keepsBases {
-				isExpected = wholeCount.Load() <= clientCount && differenceCount.Load() > 0 && differenceCount.Load() <= (releaseCount-1)*clientCount
+				isExpected = wholeCount.Load() <= clientCount && differenceCount.Load() > 0 &&
+					differenceCount.Load() <= (releaseCount-1)*clientCount
 			}
 			if !isExpected || report.ReceivedBytes < wholeCount.Load()*wholeBytes {
 				t.Errorf("keepsBases = %t: %d check-ins got %d whole bases and %d differences in %d bytes",

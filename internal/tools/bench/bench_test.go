@@ -145,7 +145,8 @@ func TestUploadWithoutOutcomeFailsVerification(t *testing.T) {
 		}).options
 		options.Config.DrainSeconds, options.Config.MaxInFlight = 2, 3
 		report := runBenchmark(t, options)
-		if report.IsVerified || report.Measurements.UnresolvedCount != 3 || report.DroppedCount != report.OfferedCount-3 || report.OnTimeShare != 0 {
+		if report.IsVerified || report.Measurements.UnresolvedCount != 3 ||
+			report.DroppedCount != report.OfferedCount-3 || report.OnTimeShare != 0 {
 			t.Errorf("violations = %q, counts = %+v", report.Violations, report.Counts)
 		}
 	})
@@ -199,7 +200,8 @@ func TestConnectionModes(t *testing.T) {
 				report := runBenchmark(t, server.options)
 				assertVerified(t, report)
 				connectionCount, resumedCount := server.connectionCount.Load(), server.resumedCount.Load()
-				if connectionCount < report.AcknowledgedCount || (resumedCount > report.AcknowledgedCount/2) != (mode == ConnectionsResumed) {
+				if connectionCount < report.AcknowledgedCount ||
+					(resumedCount > report.AcknowledgedCount/2) != (mode == ConnectionsResumed) {
 					t.Errorf("%d check-ins used %d connections, %d resumed", report.AcknowledgedCount, connectionCount, resumedCount)
 				}
 			})
@@ -220,7 +222,8 @@ func TestShardsShareOneClusterAndMerge(t *testing.T) {
 				options.ShardIndex = index
 				report, err := Run(t.Context(), options)
 				var encoded bytes.Buffer
-				if err != nil || report.IsVerified || json.NewEncoder(&encoded).Encode(report) != nil || json.NewDecoder(&encoded).Decode(&reports[index]) != nil {
+				if err != nil || report.IsVerified || json.NewEncoder(&encoded).Encode(report) != nil ||
+					json.NewDecoder(&encoded).Decode(&reports[index]) != nil {
 					t.Errorf("shard %d: report = %+v, error = %v", index, report, err)
 				}
 			})
@@ -231,8 +234,10 @@ func TestShardsShareOneClusterAndMerge(t *testing.T) {
 		merged, err := MergeReports(reports)
 		require.NoError(t, err)
 		assertVerified(t, merged)
-		if merged.AppliedCount != reports[0].AcknowledgedCount+reports[1].AcknowledgedCount || merged.AckMax != max(reports[0].AckMax, reports[1].AckMax) {
-			t.Errorf("merged %d updates of %d clients, with latencies %+v", merged.AppliedCount, merged.Measurements.KnownClientCount, merged.Latencies)
+		if merged.AppliedCount != reports[0].AcknowledgedCount+reports[1].AcknowledgedCount ||
+			merged.AckMax != max(reports[0].AckMax, reports[1].AckMax) {
+			t.Errorf("merged %d updates of %d clients, with latencies %+v",
+				merged.AppliedCount, merged.Measurements.KnownClientCount, merged.Latencies)
 		}
 		for _, invalid := range [][]*Report{reports[:1], {reports[0], reports[0]}, {reports[0], {}}} {
 			if _, err := MergeReports(invalid); err == nil {
@@ -282,7 +287,8 @@ func TestEvaluationIsTimedApartAndAlsoIncluded(t *testing.T) {
 	evaluated := r.startTime.Add(time.Second)
 	r.recordReceipt("client", api.Receipt{}, timeline{r.startTime, r.startTime, evaluated, evaluated.Add(time.Millisecond), time.Second})
 	report := require.Value(MergeReports([]*Report{newReport(&r.measurements)}))
-	if report.OnTimeShare != 1 || math.Round(report.AckP99) != 1 || report.OnTimeShareWithEvaluation != 0 || min(report.AckP99WithEvaluation, report.EvaluationP99) < 1000 {
+	if report.OnTimeShare != 1 || math.Round(report.AckP99) != 1 || report.OnTimeShareWithEvaluation != 0 ||
+		min(report.AckP99WithEvaluation, report.EvaluationP99) < 1000 {
 		t.Errorf("got %+v, expected 1 ms without the evaluation and 1 s with it", report)
 	}
 }

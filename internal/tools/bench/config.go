@@ -75,7 +75,8 @@ type Config struct {
 	IsNodeChoiceRandom bool `json:"random_nodes"`
 	// IsUnchecked keeps the clients out of the release check.
 	IsUnchecked bool `json:"unchecked"`
-	// PrivacyWindowSeconds, unless it is 0, makes the task differentially private. The clients then take turns, since each has one update in a window.
+	// PrivacyWindowSeconds, unless it is 0, makes the task differentially private.
+	// The clients then take turns, since each has one update in a window.
 	PrivacyWindowSeconds uint64 `json:"privacy_window_s,omitempty"`
 	// KeepsBases lets each client download a packed model as the difference from its last one, instead of whole.
 	KeepsBases bool `json:"keep_bases"`

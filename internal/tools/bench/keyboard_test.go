@@ -71,7 +71,9 @@ func TestFreshnessEndsAtTheReleaseThatHoldsTheUpdate(t *testing.T) {
 	r.startTime = time.Now()
 	getTime := func(second int) time.Time { return r.startTime.Add(time.Duration(second) * time.Second) }
 	newGroup := func(id, appliedCount, unreleasedCount uint64) api.Group {
-		return api.Group{ID: id, AppliedUpdateCount: appliedCount, GroupStatistics: api.GroupStatistics{UnreleasedUpdateCount: unreleasedCount}}
+		return api.Group{ID: id, AppliedUpdateCount: appliedCount, GroupStatistics: api.GroupStatistics{
+			UnreleasedUpdateCount: unreleasedCount,
+		}}
 	}
 	recordList := func(version int, groups ...api.Group) []uint64 {
 		return r.recordGroups(api.GroupList{Version: uint64(version), Groups: groups}, getTime(10*version))
@@ -130,7 +132,8 @@ func TestAgedTaskHasItsGroupsClientsAndHistory(t *testing.T) {
 		ParameterCount: minKeyboardParameterCount, SignatureSize: 1024, DeltaBits: 1, StaleShare: 0.9, KeepsBases: true,
 		Connections: ConnectionsPooled, MaxInFlight: 200, ShardCount: 1,
 	}}
-	admin := require.Value(client.NewAdmin(client.Options{Endpoints: options.Endpoints, RootCAs: cluster.Credentials.RootCAs}, cluster.Credentials.AdminToken))
+	admin := require.Value(
+		client.NewAdmin(client.Options{Endpoints: options.Endpoints, RootCAs: cluster.Credentials.RootCAs}, cluster.Credentials.AdminToken))
 	defer admin.Close()
 	require.NoError(t, Populate(t.Context(), options, options.Endpoints))
 	status := require.Value(admin.GetStatus(t.Context()))
@@ -141,7 +144,8 @@ func TestAgedTaskHasItsGroupsClientsAndHistory(t *testing.T) {
 	groups, maxStaleness := require.Value(admin.ListGroups(t.Context())).Groups, 0.0
 	for _, group := range groups {
 		maxStaleness = max(maxStaleness, group.MeanStalenessSeconds)
-		if len(group.Checkpoints) < 5 || group.Release.LastTrial == nil || group.AppliedUpdateCount < uint64(len(roundAges)*clientsPerRound) {
+		if len(group.Checkpoints) < 5 || group.Release.LastTrial == nil ||
+			group.AppliedUpdateCount < uint64(len(roundAges)*clientsPerRound) {
 			t.Errorf("group %+v lacks checkpoints, a trial or updates", group)
 		}
 	}

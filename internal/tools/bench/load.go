@@ -204,7 +204,8 @@ func (s *shard) runUpload(
 		s.recorder.recordViolation("client %s: valid upload failed: %v", a.id, err)
 	default:
 		if receipt.Sequence != lastSequence+1 || receipt.Epoch <= version {
-			s.recorder.recordViolation("client %s: receipt %+v does not follow sequence %d and version %d", a.id, receipt, lastSequence, version)
+			s.recorder.recordViolation("client %s: receipt %+v does not follow sequence %d and version %d",
+				a.id, receipt, lastSequence, version)
 		}
 		a.state.lastSequence = receipt.Sequence
 		s.recorder.recordReceipt(a.id, receipt, a.times)
@@ -238,7 +239,8 @@ func (s *shard) verifyAssignment(a *arrival, assignment *client.Assignment) {
 		s.recorder.recordViolation("client %s: version fell from %d to %d", a.id, a.state.versionFloor, assignment.Version)
 	}
 	if a.state.lastSequence != 0 && assignment.LastSequence != a.state.lastSequence {
-		s.recorder.recordViolation("client %s: last sequence is %d, but %d was acknowledged", a.id, assignment.LastSequence, a.state.lastSequence)
+		s.recorder.recordViolation("client %s: last sequence is %d, but %d was acknowledged",
+			a.id, assignment.LastSequence, a.state.lastSequence)
 	}
 	a.state.versionFloor = assignment.Version
 }

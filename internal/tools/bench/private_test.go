@@ -16,7 +16,9 @@ func TestPrivateRunUsesEachClientOnceInAWindow(t *testing.T) {
 		Rate: 100, DurationSeconds: 1, DrainSeconds: 120, ClientCount: 1000, GroupCount: 2, ParameterCount: 100, SignatureSize: 64,
 		Connections: ConnectionsPooled, MaxInFlight: 200, ShardCount: 1, PrivacyWindowSeconds: 5,
 	}
-	report := runBenchmark(t, Options{Config: config, Endpoints: cluster.GetEndpoints(), Credentials: cluster.Credentials, Progress: io.Discard})
+	report := runBenchmark(t, Options{
+		Config: config, Endpoints: cluster.GetEndpoints(), Credentials: cluster.Credentials, Progress: io.Discard,
+	})
 	if assertVerified(t, report); report.Measurements.ReceiptChecksum != report.AcknowledgedCount*mixBits(0) {
 		t.Error("the receipts have indexes, so the task is not private")
 	}

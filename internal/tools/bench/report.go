@@ -84,7 +84,10 @@ type Sample struct {
 }
 
 func (s *Second) computeLatencies() Latencies {
-	return Latencies{s.AckLatency.getMilliseconds(50), s.AckLatency.getMilliseconds(99), s.AckLatency.getMilliseconds(100), s.ApplyLag.getMilliseconds(99)}
+	return Latencies{
+		s.AckLatency.getMilliseconds(50), s.AckLatency.getMilliseconds(99),
+		s.AckLatency.getMilliseconds(100), s.ApplyLag.getMilliseconds(99),
+	}
 }
 
 func (m *Measurements) sumSeconds(begin, end int) (total Second) {
@@ -171,7 +174,9 @@ func MergeReports(reports []*Report) (*Report, error) {
 			return nil, fmt.Errorf("input %d is not a benchmark report of format version %d", i+1, reportFormatVersion)
 		}
 		if merged == nil {
-			merged = &Measurements{Config: m.Config, StartTime: m.StartTime, AppliedBefore: m.AppliedBefore, FailedAttempts: map[string]uint64{}}
+			merged = &Measurements{
+				Config: m.Config, StartTime: m.StartTime, AppliedBefore: m.AppliedBefore, FailedAttempts: map[string]uint64{},
+			}
 		}
 		if m.Config != merged.Config || !m.StartTime.Equal(merged.StartTime) {
 			return nil, fmt.Errorf("input %d is from another run: its configuration or start time differs", i+1)
@@ -240,7 +245,8 @@ func (r *Report) WriteSummary(w io.Writer) {
 		r.EvaluationP99, 100*r.OnTimeShareWithEvaluation, r.AckP99WithEvaluation)
 	fmt.Fprintf(w, "counts:     %d acknowledged, %d applied, %d refusals, %d dropped, %d abandoned; failed attempts %v\n",
 		r.AcknowledgedCount, r.AppliedCount, r.RefusedCount, r.DroppedCount, r.AbandonedCount, m.FailedAttempts)
-	fmt.Fprintf(w, "bodies:     %d bytes sent and %d received for each check-in\n", r.SentBytes/max(1, r.AcknowledgedCount), r.ReceivedBytes/max(1, r.AcknowledgedCount))
+	fmt.Fprintf(w, "bodies:     %d bytes sent and %d received for each check-in\n",
+		r.SentBytes/max(1, r.AcknowledgedCount), r.ReceivedBytes/max(1, r.AcknowledgedCount))
 	r.writeOptionalFigures(w)
 	fmt.Fprintf(w, "cluster:    %d clients, %d groups of %d hidden\n", m.KnownClientCount, m.GroupCount, m.Config.GroupCount)
 	fmt.Fprintf(w, "generator:  %.0f%% CPU, schedule delay p99 %.1f ms\n", 100*m.CPUShare, r.ScheduleDelayP99)
@@ -266,7 +272,8 @@ func (r *Report) writeOptionalFigures(w io.Writer) {
 	}
 	writeKind := func(label string, kind KindSummary) {
 		if kind != (KindSummary{}) {
-			fmt.Fprintf(w, "%-11s %.0f check-ins/s, p50 %.1f ms, p99 %.1f ms, %d failed\n", label, kind.PerSecond, kind.P50, kind.P99, kind.FailedCount)
+			fmt.Fprintf(w, "%-11s %.0f check-ins/s, p50 %.1f ms, p99 %.1f ms, %d failed\n",
+				label, kind.PerSecond, kind.P50, kind.P99, kind.FailedCount)
 		}
 	}
 	writeKind("fetch only:", r.FetchOnly)
@@ -280,6 +287,7 @@ func (r *Report) writeOptionalFigures(w io.Writer) {
 		if recovery.SecondsTo95Percent != nil {
 			outcome = fmt.Sprintf("95%% after %d s", *recovery.SecondsTo95Percent)
 		}
-		fmt.Fprintf(w, "recovered:  %d of %d communities after %d s; %s\n", last.RecoveredCount, recovery.CommunityCount, last.Second, outcome)
+		fmt.Fprintf(w, "recovered:  %d of %d communities after %d s; %s\n",
+			last.RecoveredCount, recovery.CommunityCount, last.Second, outcome)
 	}
 }

@@ -101,7 +101,9 @@ func openShard(ctx context.Context, options Options) (_ *shard, err error) {
 	if options.dial != nil {
 		s.transport.shared.DialContext = options.dial
 	}
-	s.admin, err = client.NewAdmin(client.Options{Endpoints: options.Endpoints, HTTPClient: &http.Client{Transport: s.transport}}, options.Credentials.AdminToken)
+	s.admin, err = client.NewAdmin(client.Options{
+		Endpoints: options.Endpoints, HTTPClient: &http.Client{Transport: s.transport},
+	}, options.Credentials.AdminToken)
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,8 @@ func newWorkload(config Config) *workload {
 	}
 	total := 0.0
 	for rank := range config.GroupCount {
-		w.centroids = append(w.centroids, tensor.DrawNormal(random, config.SignatureSize, deviation*centroidDistance/math.Sqrt(float64(config.SignatureSize))))
+		w.centroids = append(w.centroids, tensor.DrawNormal(random, config.SignatureSize,
+			deviation*centroidDistance/math.Sqrt(float64(config.SignatureSize))))
 		total += 1 / float64(rank+1)
 		w.groupThresholds = append(w.groupThresholds, total)
 	}

@@ -96,7 +96,9 @@ type cluster struct {
 func startNodes(t *testing.T, nodeCount int, seed uint64, configure ...func(*cluster)) *cluster {
 	logFile, err := os.Create(filepath.Join(t.ArtifactDir(), "nodes.log"))
 	require.NoError(t, err)
-	c := &cluster{seed: seed, logger: slog.New(slog.NewTextHandler(logFile, nil)), network: memnet.New(seed), machines: map[uint64]*machine{}}
+	c := &cluster{
+		seed: seed, logger: slog.New(slog.NewTextHandler(logFile, nil)), network: memnet.New(seed), machines: map[uint64]*machine{},
+	}
 	for _, apply := range configure {
 		apply(c)
 	}

@@ -46,7 +46,8 @@ func TestContendingAttemptsAreAcceptedOnce(t *testing.T) {
 	runWithEachSeed(t, func(t *testing.T, seed uint64, nodeCount int) {
 		c := &contention{cluster: startNodes(t, nodeCount, seed), t: t, accepted: map[string]acceptedUpdate{}}
 		body := require.Value(client.EncodeTask(client.TaskSpec{
-			Parameters: client.Parameters{"w": make([]float32, contentionVectorSize)}, Options: api.TaskOptions{SignatureSize: contentionVectorSize},
+			Parameters: client.Parameters{"w": make([]float32, contentionVectorSize)},
+			Options:    api.TaskOptions{SignatureSize: contentionVectorSize},
 		}))
 		c.callUntilSuccess(func(node *coordinator.Coordinator) error {
 			task, _, err := node.CreateTask(t.Context(), body)
@@ -146,7 +147,9 @@ func (c *contention) runClient(ctx context.Context, clientID string, isBlockedAt
 		request := api.UploadRequest{ClientID: clientID, Sequence: sequence, ExampleCount: 1}
 		var reply api.CheckInReply
 		c.callUnblocked(clientID, func(node *coordinator.Coordinator) (err error) {
-			reply, err = node.CheckIn(c.t.Context(), api.CheckInRequest{ClientID: clientID, TaskID: c.taskID, Encoding: api.EncodingF32, Body: encodeVariant(0)})
+			reply, err = node.CheckIn(c.t.Context(), api.CheckInRequest{
+				ClientID: clientID, TaskID: c.taskID, Encoding: api.EncodingF32, Body: encodeVariant(0),
+			})
 			return err
 		})
 		if request.Ticket = reply.Ticket; reply.LastSequence != sequence-1 {
@@ -218,7 +221,8 @@ func (c *contention) checkCounts() {
 	}
 	for _, founder := range c.founders {
 		status, expectedCount := founder.process.Load().node.Coordinator.GetStatus(), uint64(len(c.accepted))
-		if status.State != "serving" || len(status.Alarms) > 0 || status.AcceptedUpdateCount != expectedCount || status.AppliedUpdateCount != expectedCount {
+		if status.State != "serving" || len(status.Alarms) > 0 ||
+			status.AcceptedUpdateCount != expectedCount || status.AppliedUpdateCount != expectedCount {
 			c.t.Errorf("status is %+v, expected %d accepted and applied updates, and no alarm", status, expectedCount)
 		}
 	}

@@ -15,7 +15,9 @@ func TestPrivateScheduleWithHeldUpdates(t *testing.T) { runHoldingSchedules(t, 1
 // runHoldingSchedules gives each step the cost of a large model, so that an epoch steps about one group and holds the others.
 func runHoldingSchedules(t *testing.T, privacyWindowSeconds uint64) {
 	runWithEachSeed(t, func(t *testing.T, seed uint64, nodeCount int) {
-		options := verify.Options{Seed: seed, Rate: 11, Duration: *loadDuration, OperationInterval: 10 * time.Second, PrivacyWindowSeconds: privacyWindowSeconds}
+		options := verify.Options{
+			Seed: seed, Rate: 11, Duration: *loadDuration, OperationInterval: 10 * time.Second, PrivacyWindowSeconds: privacyWindowSeconds,
+		}
 		c := startCluster(t, nodeCount, options, func(c *cluster) { c.stepBytes = 16 << 20 })
 		c.injector.InjectFaults(c.listFaults())
 		report := c.checkHistory(t)

@@ -31,7 +31,8 @@ type linkFault struct {
 func listLinkFaults() []linkFault {
 	return []linkFault{
 		{"cut-between-followers", 3, func(network *memnet.Network, hosts []string) { network.Partition(hosts[1:2], hosts[2:]) }},
-		{"one-way-cut-between-followers", 3, func(network *memnet.Network, hosts []string) { network.PartitionOneWay(hosts[1:2], hosts[2:]) }},
+		{"one-way-cut-between-followers", 3,
+			func(network *memnet.Network, hosts []string) { network.PartitionOneWay(hosts[1:2], hosts[2:]) }},
 		{"follower-reaches-only-leader", 5, func(network *memnet.Network, hosts []string) { network.Partition(hosts[1:2], hosts[2:]) }},
 		{"only-leader-reaches-both-sides", 5, func(network *memnet.Network, hosts []string) { network.Partition(hosts[1:3], hosts[3:]) }},
 		{"slow-link-between-followers", 3, func(network *memnet.Network, hosts []string) {
@@ -59,7 +60,9 @@ func TestPublicationContinuesDuringLinkFault(t *testing.T) {
 		t.Run(fault.name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				c := startCluster(t, fault.nodeCount, verify.Options{Seed: *firstSeed, Rate: 6, Duration: warmUpDuration + progressWindowCount*progressWindow})
+				c := startCluster(t, fault.nodeCount, verify.Options{
+					Seed: *firstSeed, Rate: 6, Duration: warmUpDuration + progressWindowCount*progressWindow,
+				})
 				time.Sleep(warmUpDuration)
 				inject := func(_ context.Context, injector *verify.Injector, leader []uint64) error {
 					followers := slices.DeleteFunc(injector.SelectAll(), func(nodeID uint64) bool { return nodeID == leader[0] })
@@ -71,7 +74,9 @@ func TestPublicationContinuesDuringLinkFault(t *testing.T) {
 					defer c.network.Heal()
 					return c.checkProgress(followers[len(followers)-1])
 				}
-				c.injector.InjectFault(t.Context(), verify.FaultKind{Name: fault.name, SelectNodes: (*verify.Injector).SelectLeader, Inject: inject})
+				c.injector.InjectFault(t.Context(), verify.FaultKind{
+					Name: fault.name, SelectNodes: (*verify.Injector).SelectLeader, Inject: inject,
+				})
 				for _, result := range c.run.Finish().Checks {
 					// The load is too short to guarantee that a trial ends.
 					if result.ViolationCount > 0 && (result.Name != verify.CheckReleases || result.ObservationCount > 0) {

@@ -42,10 +42,13 @@ type processCluster struct {
 func startProcesses(t *testing.T, executable string) processCluster {
 	if *operatorDirectory != "" {
 		inventory := require.Value(provision.LoadInventory(*operatorDirectory))
-		return processCluster{endpoints: inventory.GetEndpoints(), credentials: require.Value(inventory.GetCredentialFiles(*operatorDirectory).Load())}
+		return processCluster{
+			endpoints: inventory.GetEndpoints(), credentials: require.Value(inventory.GetCredentialFiles(*operatorDirectory).Load()),
+		}
 	}
 	local := clustertest.Start(t, localcluster.Options{
-		NodeCount: max(*nodeCount, 3), Secure: true, Executable: executable, Configure: func(node *config.Config) { node.Grouping.InitialSeeds = 2 },
+		NodeCount: max(*nodeCount, 3), Secure: true, Executable: executable,
+		Configure: func(node *config.Config) { node.Grouping.InitialSeeds = 2 },
 	})
 	return processCluster{local.GetEndpoints(), local.Credentials, local}
 }
@@ -64,11 +67,14 @@ type privateTask struct {
 func (c processCluster) createPrivateTask(t *testing.T, parameterCount int, privacy api.PrivacyOptions) *privateTask {
 	p := &privateTask{processCluster: c, ctx: t.Context(), name: fmt.Sprint("private-", time.Now().UnixNano())}
 	options := client.Options{
-		Endpoints: c.endpoints, Task: p.name, RootCAs: c.credentials.RootCAs, Encoding: api.EncodingF32, ShareModels: true, Token: newTokenFunc(c.credentials.IssueClientToken, "observer"),
+		Endpoints: c.endpoints, Task: p.name, RootCAs: c.credentials.RootCAs, Encoding: api.EncodingF32,
+		ShareModels: true, Token: newTokenFunc(c.credentials.IssueClientToken, "observer"),
 	}
 	p.admin = require.Value(client.NewAdmin(options, c.credentials.AdminToken))
 	p.schema = require.Value(p.admin.CreateTask(p.ctx, require.Value(client.EncodeTask(client.TaskSpec{
-		Parameters: client.Parameters{"w": make([]float32, parameterCount)}, Options: api.TaskOptions{SignatureSize: privateSignatureSize, Privacy: &privacy},
+		Parameters: client.Parameters{"w": make([]float32, parameterCount)}, Options: api.TaskOptions{
+			SignatureSize: privateSignatureSize, Privacy: &privacy,
+		},
 	})), api.WithAudit))
 	p.cluster = require.Value(client.Connect(p.ctx, options))
 	t.Cleanup(func() {
@@ -185,7 +191,9 @@ func newUnitVector(length, index int) []float32 {
 }
 
 // uploadTwice has each client upload two updates, although only one is permitted, and returns the receipts.
-func (p *privateTask) uploadTwice(clients []*client.Client, getUpdate func(index int) (signature, delta []float32)) (receipts []api.Receipt) {
+func (p *privateTask) uploadTwice(
+	clients []*client.Client, getUpdate func(index int) (signature, delta []float32),
+) (receipts []api.Receipt) {
 	var mutex sync.Mutex
 	var uploads errgroup.Group
 	uploads.SetLimit(64)
@@ -195,7 +203,8 @@ func (p *privateTask) uploadTwice(clients []*client.Client, getUpdate func(index
 			assignment, err := participant.CheckIn(p.ctx, signature)
 			for attempt := 0; attempt < 2 && err == nil; attempt++ {
 				var receipt api.Receipt
-				if receipt, err = participant.Upload(p.ctx, assignment, client.Update{Delta: client.Parameters{"w": delta}, Signature: signature, ExampleCount: 1}); err == nil {
+				if receipt, err = participant.Upload(p.ctx, assignment,
+					client.Update{Delta: client.Parameters{"w": delta}, Signature: signature, ExampleCount: 1}); err == nil {
 					mutex.Lock()
 					receipts = append(receipts, receipt)
 					mutex.Unlock()

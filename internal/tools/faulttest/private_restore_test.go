@@ -12,7 +12,8 @@ import (
 )
 
 // auditRestores reads every release of one sum: by the original task, by four restores of its first backup, and by one of its second.
-// As in auditNoise, parameter 0 has a known signal. The best linear estimate from all releases may be no more precise than one ordinary release.
+// As in auditNoise, parameter 0 has a known signal.
+// The best linear estimate from all releases may be no more precise than one ordinary release.
 func auditRestores(t *testing.T, cluster processCluster) error {
 	const clientCount, deltaShare, parameterCount, tolerance = 32, 0.98, 50_000, 0.04
 	p := cluster.createPrivateTask(t, parameterCount, negligibleNoise)
@@ -43,7 +44,8 @@ func auditRestores(t *testing.T, cluster processCluster) error {
 	stat.CovarianceMatrix(&covariance, noises, nil)
 	require.NoError(t, inverse.Inverse(&covariance))
 	precision := mat.Sum(&inverse)
-	t.Logf("the releases have the precision %.3f; the first two have the variances %.2f and %.2f", precision, covariance.At(0, 0), covariance.At(1, 1))
+	t.Logf("the releases have the precision %.3f; the first two have the variances %.2f and %.2f",
+		precision, covariance.At(0, 0), covariance.At(1, 1))
 	if !(precision < 1+tolerance) {
 		return fmt.Errorf("the releases of one sum have %.3f times the precision that its budget allows", precision)
 	}

@@ -25,7 +25,9 @@ import (
 // A privacyAudit returns the violation that it finds. None depends on a constant of the step.
 type privacyAudit func(*testing.T, processCluster) error
 
-var privacyAudits = map[string]privacyAudit{"noise": auditNoise, "sensitivity": auditSensitivity, "canaries": auditCanaries, "faults": auditFaults, "restores": auditRestores}
+var privacyAudits = map[string]privacyAudit{
+	"noise": auditNoise, "sensitivity": auditSensitivity, "canaries": auditCanaries, "faults": auditFaults, "restores": auditRestores,
+}
 
 // With negligibleNoise, one update is about 600 deviations of the noise.
 var negligibleNoise = api.PrivacyOptions{ClipNorm: 1, Epsilon: 1e6, WindowSeconds: api.PrivacyPeriodSeconds}
@@ -133,7 +135,8 @@ func (p *privateTask) readWorkingModels() (values []float32) {
 func (p *privateTask) splitGroup(parameterCount int) (receiptCount int) {
 	for attempt := 0; ; attempt++ {
 		// A new leader may lack the signatures, and each client has only one update in the window.
-		receiptCount += len(p.uploadTwice(p.newClients(fmt.Sprintf("cohort%d-", attempt), 24, p.credentials.IssueCohortToken), func(index int) (_, _ []float32) {
+		receiptCount += len(p.uploadTwice(p.newClients(fmt.Sprintf("cohort%d-", attempt),
+			24, p.credentials.IssueCohortToken), func(index int) (_, _ []float32) {
 			signature := tensor.DrawNormal(rand.New(rand.NewPCG(uint64(index), 0)), privateSignatureSize, 0.02)
 			signature[index%2]++
 			return signature, make([]float32, parameterCount)
@@ -184,7 +187,8 @@ func auditCanaries(t *testing.T, cluster processCluster) error {
 		p.closeWindow()
 		sums = append(sums, addNormalized(computeOrthogonalPart(p.readServedModel(), sums), total))
 	}
-	correlation := float64(tensor.Dot(directionSum, total)) / float64(canaryCount) / math.Sqrt(float64(tensor.Dot(total, total))/float64(parameterCount))
+	correlation := float64(tensor.Dot(directionSum, total)) / float64(canaryCount) /
+		math.Sqrt(float64(tensor.Dot(total, total))/float64(parameterCount))
 	limit, tolerance := math.Sqrt(2*privacy.ComputeRho(budget.SpentEpsilon)), deviationCount/math.Sqrt(float64(canaryCount))
 	t.Logf("the correlation is %.3f, and epsilon %.3f after %d windows allows %.3f", correlation, budget.SpentEpsilon, budget.Window, limit)
 	// The lower bound shows that the audit sees the canaries.
@@ -210,7 +214,8 @@ func (p *privateTask) killLeaderDuring(t *testing.T, call func()) {
 	restart.Wait()
 }
 
-// auditFaults gives each client one parameter in each window. A round has a split, a merge, two leader kills and a restore of a backup with unreleased sums.
+// auditFaults gives each client one parameter in each window.
+// A round has a split, a merge, two leader kills and a restore of a backup with unreleased sums.
 func auditFaults(t *testing.T, cluster processCluster) error {
 	const clientCount = 8
 	// A release bounds the norm of its noise. Many parameters share that norm, so noise cannot resemble a mark.
@@ -247,7 +252,8 @@ func auditFaults(t *testing.T, cluster processCluster) error {
 			return fmt.Errorf("the marks are %v, and %v after the restore; expected all to be equal and positive", marks, restoredMarks)
 		}
 		receiptCount += windowReceiptCount
-		if status := p.flushEpoch(0); windowReceiptCount != cohortCount+clientCount || evidence.RemovedUpdateCount != 0 || status.AppliedUpdateCount != uint64(receiptCount) {
+		if status := p.flushEpoch(0); windowReceiptCount != cohortCount+clientCount ||
+			evidence.RemovedUpdateCount != 0 || status.AppliedUpdateCount != uint64(receiptCount) {
 			return fmt.Errorf("%d clients got %d receipts in a window, and the restore removed %d updates; %d of all %d are applied",
 				cohortCount+clientCount, windowReceiptCount, evidence.RemovedUpdateCount, status.AppliedUpdateCount, receiptCount)
 		}

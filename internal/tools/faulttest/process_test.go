@@ -59,7 +59,10 @@ func (m *machine) startProcess() error {
 	p := &process{machine: m, powerLost: make(chan struct{}), stopped: make(chan struct{})}
 	p.hasPower.Store(true)
 	options, registry := m.buildOptions(), prometheus.NewRegistry()
-	options.FS = faultyDisk{errorfs.Wrap(storetest.SmallDisk{FS: storetest.CloneSafeFS{MemFS: m.disk}, GetTotalBytes: p.getDiskBytes}, errorfs.InjectorFunc(p.injectDiskFault)), m}
+	options.FS = faultyDisk{
+		errorfs.Wrap(storetest.SmallDisk{FS: storetest.CloneSafeFS{MemFS: m.disk}, GetTotalBytes: p.getDiskBytes},
+			errorfs.InjectorFunc(p.injectDiskFault)), m,
+	}
 	host := m.cluster.network.GetHost(formatHost(m.getHostNumber()))
 	options.Network, options.Registerer = poweredNetwork{host, p, true}, registry
 	m.process.Store(p)
@@ -69,7 +72,9 @@ func (m *machine) startProcess() error {
 		close(p.stopped)
 		return err
 	}
-	httpServer, serverErr := server.New(p.node, server.Options{Limits: config.NewDefault().Limits, Logger: options.Logger, Registry: registry})
+	httpServer, serverErr := server.New(p.node, server.Options{
+		Limits: config.NewDefault().Limits, Logger: options.Logger, Registry: registry,
+	})
 	listener, listenErr := poweredNetwork{host, p, false}.Listen(formatHTTPAddress(m.getHostNumber()))
 	if err := errors.Join(serverErr, listenErr); err != nil {
 		panic(err)

@@ -21,7 +21,10 @@ func TestPrivateScheduleWithReplacements(t *testing.T) { runReplacingSchedules(t
 // backup and those since the restore, once each. The event counts the others, and no version, entry, window or sequence number goes back.
 func runReplacingSchedules(t *testing.T, privacyWindowSeconds uint64) {
 	runWithEachSeed(t, func(t *testing.T, seed uint64, nodeCount int) {
-		options := verify.Options{Seed: seed, Rate: 11, Duration: *loadDuration / 2, OperationInterval: *operationInterval, PrivacyWindowSeconds: privacyWindowSeconds}
+		options := verify.Options{
+			Seed: seed, Rate: 11, Duration: *loadDuration / 2,
+			OperationInterval: *operationInterval, PrivacyWindowSeconds: privacyWindowSeconds,
+		}
 		c := startCluster(t, nodeCount, options, func(c *cluster) { c.stepBytes = int(seed%2) * 16 << 20 })
 		var hasFaults atomic.Bool
 		hasFaults.Store(true)
@@ -54,7 +57,9 @@ func (c *cluster) replaceRepeatedly(t *testing.T, random *rand.Rand, hasFaults *
 			continue
 		}
 		selected := backups[max(0, len(backups)-1-random.IntN(3))]
-		event, err := c.admin.Replace(t.Context(), &slowReader{bytes.NewReader(selected), drawDuration(4*time.Second) / time.Duration(len(selected))})
+		event, err := c.admin.Replace(t.Context(), &slowReader{
+			bytes.NewReader(selected), drawDuration(4*time.Second) / time.Duration(len(selected)),
+		})
 		t.Logf("restore: %s %v", event.Evidence, err)
 		isReplaced = isReplaced || err == nil
 	}

@@ -19,11 +19,12 @@ import (
 )
 
 var (
-	firstSeed              = flag.Uint64("first-seed", 1, "seed of the first schedule")
-	seedCount              = flag.Uint64("seeds", 2, "number of schedules")
-	nodeCount              = flag.Int("nodes", 0, "node count (default: 3 to 5, by seed)")
-	loadDuration           = flag.Duration("duration", 180*time.Second, "simulated duration of a schedule")
-	operationInterval      = flag.Duration("operation-interval", 4*time.Second, "mean simulated time between the operator's merges and splits")
+	firstSeed         = flag.Uint64("first-seed", 1, "seed of the first schedule")
+	seedCount         = flag.Uint64("seeds", 2, "number of schedules")
+	nodeCount         = flag.Int("nodes", 0, "node count (default: 3 to 5, by seed)")
+	loadDuration      = flag.Duration("duration", 180*time.Second, "simulated duration of a schedule")
+	operationInterval = flag.Duration("operation-interval", 4*time.Second,
+		"mean simulated time between the operator's merges and splits")
 	scheduleParameterCount = flag.Int("parameters", 2048, "parameters of the model; from 1,048,576 an exact vector has several chunks")
 	faultNames             = flag.String("faults", "", "comma-separated names of the faults to inject (default: all)")
 )
@@ -45,7 +46,10 @@ func TestPrivateSchedule(t *testing.T) { runSchedules(t, 10) }
 
 func runSchedules(t *testing.T, privacyWindowSeconds uint64) {
 	runWithEachSeed(t, func(t *testing.T, seed uint64, nodeCount int) {
-		c := startCluster(t, nodeCount, verify.Options{Seed: seed, Rate: 11, Duration: *loadDuration, OperationInterval: *operationInterval, PrivacyWindowSeconds: privacyWindowSeconds})
+		c := startCluster(t, nodeCount, verify.Options{
+			Seed: seed, Rate: 11, Duration: *loadDuration,
+			OperationInterval: *operationInterval, PrivacyWindowSeconds: privacyWindowSeconds,
+		})
 		c.injector.InjectFaults(c.listFaults())
 		if report := c.checkHistory(t); len(report.Faults) == 0 {
 			t.Errorf("no fault matches -faults=%q", *faultNames)
@@ -68,7 +72,9 @@ func (c *cluster) listFaults() []verify.FaultKind {
 		{Name: "failing-disk", SelectNodes: selectSome, Inject: c.degradeDisks(diskFailing)},
 	}...)
 	for _, kind := range kinds {
-		if slices.Contains([]string{"kill-leader-in-merge", "kill-minority", "wipe", "full-disk", "add-and-remove", "replace", "rollback", "bit-flip", "copy"}, kind.Name) {
+		if slices.Contains([]string{
+			"kill-leader-in-merge", "kill-minority", "wipe", "full-disk", "add-and-remove", "replace", "rollback", "bit-flip", "copy",
+		}, kind.Name) {
 			kinds = append(kinds, c.combineWithFlapping(kind))
 		}
 	}

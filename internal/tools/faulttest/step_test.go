@@ -57,7 +57,8 @@ func rejoinWipedNode(ctx context.Context, c *cluster) {
 // isCollectionStep reports whether s creates, renames or removes a segment file of payloads or blobs.
 func isCollectionStep(s step) bool {
 	return s.disk != nil && strings.HasSuffix(s.disk.Path, ".segment") &&
-		(s.disk.Kind == errorfs.OpCreate || s.disk.Kind == errorfs.OpRemove || s.disk.Kind == errorfs.OpRename || s.disk.Kind == errorfs.OpReuseForWrite)
+		(s.disk.Kind == errorfs.OpCreate || s.disk.Kind == errorfs.OpRemove ||
+			s.disk.Kind == errorfs.OpRename || s.disk.Kind == errorfs.OpReuseForWrite)
 }
 
 // TestCrashAtStep cuts the power just before the n-th write of a procedure, for n = 1, 2, ... until the

@@ -172,7 +172,8 @@ func (c *Cluster) prepareInventory() (*provision.Inventory, error) {
 	inventory, err := provision.LoadInventory(c.GetOperatorDirectory())
 	if err == nil {
 		basePort := inventory.Nodes[0].HTTPPort
-		if len(inventory.Nodes) != options.NodeCount || inventory.Secure != options.Secure || cmp.Or(options.BasePort, basePort) != basePort {
+		if len(inventory.Nodes) != options.NodeCount || inventory.Secure != options.Secure ||
+			cmp.Or(options.BasePort, basePort) != basePort {
 			return nil, fmt.Errorf("%s holds a cluster with %d nodes, base port %d and secure=%t; use those values or another directory",
 				c.Directory, len(inventory.Nodes), basePort, inventory.Secure)
 		}

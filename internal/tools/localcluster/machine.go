@@ -35,7 +35,8 @@ func (c *Cluster) ReplaceNode(nodeID uint64) (Node, error) {
 	return c.provisionNode(provision.Node{ID: nodeID, Host: loopbackHost, HTTPPort: httpPort, PeerPort: peerPort})
 }
 
-// StartCopy starts a second process for nodeID on new ports, with the node's keys and a copy of its data. stop kills it and removes the copy.
+// StartCopy starts a second process for nodeID on new ports, with the node's keys and a copy of its data.
+// stop kills it and removes the copy.
 func (c *Cluster) StartCopy(nodeID uint64) (stop func() error, _ error) {
 	const signalDelay = 50 * time.Millisecond
 	original, err := c.findProcess(nodeID)
@@ -57,7 +58,9 @@ func (c *Cluster) StartCopy(nodeID uint64) (stop func() error, _ error) {
 	if err = errors.Join(err, os.CopyFS(settings.DataDirectory, os.DirFS(original.DataDirectory)), c.Resume(nodeID)); err != nil {
 		return nil, err
 	}
-	duplicate := &process{Node: Node{ID: nodeID, Command: []string{c.options.Executable, "serve", "--config", configFile}, LogFile: original.LogFile + ".copy"}}
+	duplicate := &process{Node: Node{
+		ID: nodeID, Command: []string{c.options.Executable, "serve", "--config", configFile}, LogFile: original.LogFile + ".copy",
+	}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return func() error {

@@ -45,7 +45,8 @@ type Options struct {
 }
 
 // ErrOtherTask is wrapped by the error of a directory whose manifest does not continue in the source's task.
-var ErrOtherTask = errors.New("publish to another directory, or delete its " + api.ManifestFileName + " to replace the models on all devices")
+var ErrOtherTask = errors.New(
+	"publish to another directory, or delete its " + api.ManifestFileName + " to replace the models on all devices")
 
 // Publisher is the only writer of a directory.
 type Publisher struct {
@@ -127,7 +128,8 @@ func (p *Publisher) runPass(ctx context.Context, replacesModels bool) (Result, e
 	}
 	for _, file := range s.next.ListFiles() {
 		if !p.directory.hasFile(file) {
-			groupErrors = append(groupErrors, fmt.Errorf("%s is missing or truncated, so its devices get errors until it is replaced", p.directory.getPath(file)))
+			groupErrors = append(groupErrors,
+				fmt.Errorf("%s is missing or truncated, so its devices get errors until it is replaced", p.directory.getPath(file)))
 		}
 	}
 	return s.result, errors.Join(groupErrors...)
@@ -143,12 +145,14 @@ func (s *pass) beginManifest(ctx context.Context) (err error) {
 		return err
 	}
 	if s.previous.TaskID != "" && s.previous.TaskID != s.task.TaskID {
-		return fmt.Errorf("%s has the models of task %s, not of %s; %w", s.options.Directory, s.previous.TaskID, s.task.TaskID, ErrOtherTask)
+		return fmt.Errorf("%s has the models of task %s, not of %s; %w",
+			s.options.Directory, s.previous.TaskID, s.task.TaskID, ErrOtherTask)
 	}
 	// A restore continues from a higher version. The default task of a new cluster does not, and can have the same ID.
 	for _, version := range s.previous.LatestVersions {
 		if version > list.Version {
-			return fmt.Errorf("%s has a model of version %d, but the task is at %d; %w", s.options.Directory, version, list.Version, ErrOtherTask)
+			return fmt.Errorf("%s has a model of version %d, but the task is at %d; %w",
+				s.options.Directory, version, list.Version, ErrOtherTask)
 		}
 	}
 	s.version, s.live, s.next = list.Version, list.Groups, api.Manifest{
@@ -203,7 +207,8 @@ func (s *pass) publishTaskFiles(ctx context.Context) error {
 			return fmt.Errorf("the initial model: %w", err)
 		}
 	}
-	if !slices.ContainsFunc(s.task.Tensors, api.TensorSchema.IsServedFrozen) || s.next.Frozen != nil && s.directory.hasFile(*s.next.Frozen) {
+	if !slices.ContainsFunc(s.task.Tensors, api.TensorSchema.IsServedFrozen) ||
+		s.next.Frozen != nil && s.directory.hasFile(*s.next.Frozen) {
 		return nil
 	}
 	body, err := s.source.ExportFrozenTensors(ctx)
@@ -269,7 +274,9 @@ func (s *pass) publishGroup(ctx context.Context, group api.Group, replacesModels
 		return err
 	}
 	s.next.Groups = slices.DeleteFunc(s.next.Groups, func(other api.PublishedGroup) bool { return other.ID == group.ID })
-	s.next.Groups = append(s.next.Groups, api.PublishedGroup{ID: group.ID, Version: model.Head.Version, Entry: model.Head.Entry, Model: file})
+	s.next.Groups = append(s.next.Groups, api.PublishedGroup{
+		ID: group.ID, Version: model.Head.Version, Entry: model.Head.Entry, Model: file,
+	})
 	s.next.LatestVersions[group.ID] = max(s.next.LatestVersions[group.ID], model.Head.Version)
 	// The child of a split can serve an entry of its parent, which a restore must withdraw too.
 	s.next.LatestVersions[api.GetEntryGroup(model.Head.Entry)] += 0

@@ -61,7 +61,9 @@ func (f *fakeSource) releaseModel(id, contributionVersion uint64) {
 func (f *fakeSource) rollBack(id uint64, index int) {
 	f.version++
 	restored := f.heads[id][index]
-	f.withdrawals = append(f.withdrawals, api.Withdrawal{After: api.FormatEntry(id, restored.Version, 1), Last: api.FormatEntry(id, f.version, 1)})
+	f.withdrawals = append(f.withdrawals, api.Withdrawal{
+		After: api.FormatEntry(id, restored.Version, 1), Last: api.FormatEntry(id, f.version, 1),
+	})
 	restored.ContributionVersion = 0
 	f.heads[id] = append(slices.Clone(f.heads[id][:index]), restored)
 }
@@ -115,13 +117,17 @@ func (f *fakeSource) ListGroups(context.Context) (api.GroupList, error) {
 
 func (f *fakeSource) GetGroupHistory(_ context.Context, id uint64) (api.GroupHistory, error) {
 	if err := f.beginCall(); err != nil || f.successors[id] != 0 {
-		return api.GroupHistory{Successor: api.GroupLabel{ID: f.resolveGroup(id)}, RestoredAs: api.GroupLabel{ID: f.returnedGroups[id]}}, err
+		return api.GroupHistory{
+			Successor: api.GroupLabel{ID: f.resolveGroup(id)}, RestoredAs: api.GroupLabel{ID: f.returnedGroups[id]},
+		}, err
 	}
 	return api.GroupHistory{}, api.NewProblem(api.CodeGroupNotFound, "group %d never existed", id)
 }
 
 func encodeModel(head api.Head) []byte {
-	builder := tensor.Builder{Metadata: map[string]string{"entry": head.Entry, "contribution_version": fmt.Sprint(head.ContributionVersion)}}
+	builder := tensor.Builder{
+		Metadata: map[string]string{"entry": head.Entry, "contribution_version": fmt.Sprint(head.ContributionVersion)},
+	}
 	builder.AddFloats("weight", []int{1}, []float32{0}, tensor.F32)
 	return builder.Encode()
 }
@@ -233,14 +239,16 @@ func (h *randomHistory) checkManifest(manifest api.Manifest) {
 	for _, group := range manifest.Groups {
 		require.True(h.T, !api.IsWithdrawn(group.Entry, manifest.Withdrawals), "entry %s is withdrawn", group.Entry)
 		require.True(h.T, slices.Contains(manifest.Locales["de"], group.ID), "group %d has no locale", group.ID)
-		if previous := h.findLastModel(group.ID); previous == nil || previous.Model != group.Model && !api.IsWithdrawn(previous.Entry, manifest.Withdrawals) {
+		if previous := h.findLastModel(group.ID); previous == nil ||
+			previous.Model != group.Model && !api.IsWithdrawn(previous.Entry, manifest.Withdrawals) {
 			h.checkFurtherClients(group)
 		}
 	}
 	h.manifests = append(h.manifests, manifest)
 	for _, published := range h.manifests[1:] {
 		for _, group := range published.Groups {
-			require.True(h.T, group.Version >= manifest.ReplacedVersion || api.IsWithdrawn(group.Entry, manifest.Withdrawals) || h.isRestoredPast(group),
+			require.True(h.T, group.Version >= manifest.ReplacedVersion ||
+				api.IsWithdrawn(group.Entry, manifest.Withdrawals) || h.isRestoredPast(group),
 				"entry %s has outlived the restore of version %d", group.Entry, manifest.ReplacedVersion)
 		}
 		for _, file := range published.ListFiles() {
@@ -357,9 +365,11 @@ func TestWithdrawnModelIsReplacedAfterAFailedExport(t *testing.T) {
 			return nil
 		}
 		manifest, err := runPublisher(source, directory, 0, false)
-		require.True(t, err != nil && len(manifest.Groups) == 0 && api.IsWithdrawn(withdrawn, manifest.Withdrawals), "%s: %v, with %+v", name, err, manifest)
+		require.True(t, err != nil && len(manifest.Groups) == 0 && api.IsWithdrawn(withdrawn, manifest.Withdrawals),
+			"%s: %v, with %+v", name, err, manifest)
 		manifest = require.Value(runPublisher(source, directory, 0, false))
-		require.True(t, len(manifest.Groups) == 1 && manifest.Groups[0].Entry == source.getHead(1).Entry, "%s: the groups are %+v", name, manifest.Groups)
+		require.True(t, len(manifest.Groups) == 1 && manifest.Groups[0].Entry == source.getHead(1).Entry,
+			"%s: the groups are %+v", name, manifest.Groups)
 	}
 }
 
@@ -423,7 +433,8 @@ func TestDirectoryOfAnotherTaskOrPublisherIsRefused(t *testing.T) {
 	other.task.TaskID, other.version = "second", 9
 	for _, source := range []*fakeSource{recreated, other} {
 		manifest, err := runPublisher(source, directory, time.Hour, true)
-		require.True(t, errors.Is(err, ErrOtherTask) && reflect.DeepEqual(manifest, first), "error = %v, with the manifest %+v", err, manifest)
+		require.True(t, errors.Is(err, ErrOtherTask) && reflect.DeepEqual(manifest, first),
+			"error = %v, with the manifest %+v", err, manifest)
 	}
 	require.NoError(t, os.Remove(filepath.Join(directory, api.ManifestFileName)))
 	time.Sleep(2 * time.Millisecond)
@@ -444,7 +455,8 @@ func TestLocalesRankGroupsByTheirClients(t *testing.T) {
 	manifest := &api.Manifest{Groups: []api.PublishedGroup{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}}
 	actual := rankLocales(manifest, live, map[string][]uint64{"de": {5, 1}, "it": {4, 3}})
 	expected := map[string][]uint64{
-		"": {4, 1, 3, 2, 5}, "de": {1, 2, 5}, "de-ch": {2, 1, 5}, "de-de": {1, 2, 5}, "it": {4}, "zh": {3}, "zh-hant": {3}, "zh-hant-tw": {3},
+		"": {4, 1, 3, 2, 5}, "de": {1, 2, 5}, "de-ch": {2, 1, 5}, "de-de": {1, 2, 5},
+		"it": {4}, "zh": {3}, "zh-hant": {3}, "zh-hant-tw": {3},
 	}
 	require.True(t, reflect.DeepEqual(actual, expected), "the locales are %v, expected %v", actual, expected)
 }

@@ -64,7 +64,9 @@ type ClusterOptions struct {
 
 // ConnectCluster creates w's task in a cluster, which must have no task or the same one.
 func ConnectCluster(ctx context.Context, w *workload.Workload, options ClusterOptions) (*ClusterBackend, error) {
-	clientOptions := client.Options{Endpoints: options.Endpoints, RootCAs: options.Credentials.RootCAs, Encoding: options.Encoding, ShareModels: true}
+	clientOptions := client.Options{
+		Endpoints: options.Endpoints, RootCAs: options.Credentials.RootCAs, Encoding: options.Encoding, ShareModels: true,
+	}
 	if options.RetryLog != nil {
 		limiter := rate.Sometimes{Interval: retryLogInterval}
 		clientOptions.OnRetry = func(_ context.Context, endpoint string, err error) {
@@ -239,7 +241,9 @@ func (b *ClusterBackend) ListEvents(ctx context.Context) ([]api.Event, error) {
 	events, err := b.admin.ListEvents(ctx, 0)
 	events = slices.DeleteFunc(events, func(event api.Event) bool { return event.Version <= b.flushes[0].version })
 	for i, event := range events {
-		index, _ := slices.BinarySearchFunc(b.flushes, event.Version, func(f flush, version uint64) int { return cmp.Compare(f.version, version) })
+		index, _ := slices.BinarySearchFunc(b.flushes, event.Version, func(f flush, version uint64) int {
+			return cmp.Compare(f.version, version)
+		})
 		events[i].TaskTimeSeconds = b.flushes[min(index, len(b.flushes)-1)].atSeconds
 	}
 	return events, err

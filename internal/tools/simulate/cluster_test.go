@@ -48,7 +48,8 @@ func TestReplayOnClusterSurvivesKilledNodes(t *testing.T) {
 	require.NoError(t, err)
 	report := NewReport(w, run, &Baselines{Local: local, Global: local, Oracle: local})
 	if report.GroupCount != 3 || report.RecoveredCount != 3 || !report.HasNoHarm {
-		t.Errorf("partition is %+v with verdicts %+v, expected 3 recovered communities that beat local training", report.Partition, report.Verdicts)
+		t.Errorf("partition is %+v with verdicts %+v, expected 3 recovered communities that beat local training",
+			report.Partition, report.Verdicts)
 	}
 	for _, event := range report.Events {
 		if event.AtSeconds <= 0 || event.AtSeconds > w.ComputeDuration()+1 {
@@ -81,7 +82,8 @@ func TestClusterDiscountsNegatedDeltas(t *testing.T) {
 			require.NoError(t, backend.Upload(t.Context(), upload))
 		}
 		require.NoError(t, backend.Flush(t.Context(), 0))
-		return tensor.SquaredDistance(before.Parameters, require.Value(backend.CheckIn(t.Context(), population.NewCheckIn(0, 0))).Parameters)
+		return tensor.SquaredDistance(before.Parameters,
+			require.Value(backend.CheckIn(t.Context(), population.NewCheckIn(0, 0))).Parameters)
 	}
 	measureSquaredStep(0, historyCount)
 	honestStep := measureSquaredStep(historyCount, batchSize)
@@ -96,7 +98,8 @@ func requireClientLibrarySignature(t *testing.T, cluster *client.Cluster, popula
 	gradient := model.ComputeGradient(w.InitialParameters, w.Clients[0].Phases[0].Train)
 	expected, err := cluster.ComputeSignature(nameParameters(w.Tensors, gradient))
 	require.NoError(t, err)
-	if distance := tensor.SquaredDistance(population.NewCheckIn(0, 0).Signature, expected); !(distance < 1e-9*tensor.Dot(expected, expected)) {
+	if distance := tensor.SquaredDistance(population.NewCheckIn(0, 0).Signature,
+		expected); !(distance < 1e-9*tensor.Dot(expected, expected)) {
 		t.Fatalf("the simulated signature is at squared distance %g from the client library's", distance)
 	}
 }

@@ -39,11 +39,13 @@ func TestReplayScoresDeployedModel(t *testing.T) {
 		expected      []float32
 		expectedEntry string
 	}{
-		"better offer":   {[]Assignment{bad, good}, false, trained, "good"},
-		"worse offer":    {[]Assignment{good, bad}, false, trained, "good"},
-		"only bad":       {[]Assignment{bad}, false, w.InitialParameters, api.InitialEntry},
-		"better head":    {[]Assignment{{Parameters: destroyed, Head: trained, HeadEntry: "head"}}, false, trained, "head"},
-		"withdrawn":      {[]Assignment{good, {Parameters: destroyed, IsIncumbentWithdrawn: true}}, false, w.InitialParameters, api.InitialEntry},
+		"better offer": {[]Assignment{bad, good}, false, trained, "good"},
+		"worse offer":  {[]Assignment{good, bad}, false, trained, "good"},
+		"only bad":     {[]Assignment{bad}, false, w.InitialParameters, api.InitialEntry},
+		"better head":  {[]Assignment{{Parameters: destroyed, Head: trained, HeadEntry: "head"}}, false, trained, "head"},
+		"withdrawn": {
+			[]Assignment{good, {Parameters: destroyed, IsIncumbentWithdrawn: true}}, false, w.InitialParameters, api.InitialEntry,
+		},
 		"without a rule": {[]Assignment{good, bad}, true, destroyed, ""},
 	} {
 		backend := &scriptedBackend{replies: test.replies}

@@ -89,7 +89,8 @@ func (p *Population) NewCheckIn(client int, atSeconds float64) CheckIn {
 	return CheckIn{Client: client, AtSeconds: atSeconds, Signature: p.getDevice(client, atSeconds).getSignature()}
 }
 
-// newEvaluator returns the CheckIn.Evaluate of a client, or nil if it has no held-out data. A faulty client's losses are as false as its deltas.
+// newEvaluator returns the CheckIn.Evaluate of a client, or nil if it has no held-out data.
+// A faulty client's losses are as false as its deltas.
 func (p *Population) newEvaluator(client int, atSeconds float64) func([]float32) float32 {
 	d := p.getDevice(client, atSeconds)
 	if d.validation == nil {

@@ -42,7 +42,8 @@ func NewProgressPrinter(ctx context.Context, backend Backend, output io.Writer) 
 		nextLine = int(share*progressLineCount) + 1
 		barLength := min((len(groups.Groups)*progressBarWidth+firstGroupCount-1)/firstGroupCount, progressBarWidth)
 		fmt.Fprintf(output, "%3.0f%%  %5.1f h  %7d  %6d  %6d  %7d  %6d %s\n", 100*share, p.AtSeconds/secondsPerHour, p.AcknowledgedCount,
-			eventCounts[api.EventMerge], eventCounts[api.EventSplit], eventCounts[api.EventRetire], len(groups.Groups), strings.Repeat("#", barLength))
+			eventCounts[api.EventMerge], eventCounts[api.EventSplit],
+			eventCounts[api.EventRetire], len(groups.Groups), strings.Repeat("#", barLength))
 		return nil
 	}
 }

@@ -62,7 +62,9 @@ func replayWorkload(t *testing.T, w *workload.Workload, options ReplayOptions, u
 	t.Helper()
 	population, err := NewPopulation(t.Context(), w)
 	require.NoError(t, err)
-	backend := &recordingBackend{initial: w.InitialParameters, uploadErr: uploadErr, uploads: map[int]Upload{}, uploadTimes: map[int]float64{}}
+	backend := &recordingBackend{
+		initial: w.InitialParameters, uploadErr: uploadErr, uploads: map[int]Upload{}, uploadTimes: map[int]float64{},
+	}
 	run, err := Replay(t.Context(), population, backend, options)
 	return run, backend, err
 }
@@ -79,9 +81,11 @@ func TestReplayOrdersFetchesAndUploadsBySimulatedTime(t *testing.T) {
 	run, backend, err := replayWorkload(t, w, ReplayOptions{}, nil)
 	require.NoError(t, err)
 	if run.AcknowledgedCount != 2 || run.AppliedCount != 2 {
-		t.Fatalf("%d updates are acknowledged and %d applied, expected 2: one client drops out and one has no data", run.AcknowledgedCount, run.AppliedCount)
+		t.Fatalf("%d updates are acknowledged and %d applied, expected 2: one client drops out and one has no data",
+			run.AcknowledgedCount, run.AppliedCount)
 	}
-	if fresh, stale := backend.uploads[1], backend.uploads[2]; fresh.Ticket != 300.0 || stale.Ticket != 0.0 || backend.uploadTimes[2] < 32_400 {
+	if fresh, stale := backend.uploads[1], backend.uploads[2]; fresh.Ticket != 300.0 ||
+		stale.Ticket != 0.0 || backend.uploadTimes[2] < 32_400 {
 		t.Errorf("base models are from %v s and %v s, expected 300 and 0", fresh.Ticket, stale.Ticket)
 	}
 	if backend.now != 36_000 || backend.flushCount != 12 {
@@ -99,12 +103,14 @@ func TestReplayAppliesFaultsAndDrift(t *testing.T) {
 	drift := w.Clients[0].Phases[0]
 	drift.StartSeconds = 100
 	w.Clients[4].Phases = append(w.Clients[4].Phases, drift)
-	w.Trace = append(w.Trace, workload.CheckIn{Client: 4, FetchSeconds: 99, UploadSeconds: 200}, workload.CheckIn{Client: 4, FetchSeconds: 100, UploadSeconds: 201})
+	w.Trace = append(w.Trace, workload.CheckIn{Client: 4, FetchSeconds: 99, UploadSeconds: 200},
+		workload.CheckIn{Client: 4, FetchSeconds: 100, UploadSeconds: 201})
 	_, backend, err := replayWorkload(t, w, ReplayOptions{}, nil)
 	require.NoError(t, err)
 	honest := backend.uploads[0]
 	for order, expected := range map[int]float64{1: -1, 2: 100, 3: 0, 5: 1} {
-		if actual := tensor.Dot(backend.uploads[order].Delta, honest.Delta) / tensor.Dot(honest.Delta, honest.Delta); math.Abs(float64(actual)-expected) > 0.05 {
+		if actual := tensor.Dot(backend.uploads[order].Delta, honest.Delta) / tensor.Dot(honest.Delta,
+			honest.Delta); math.Abs(float64(actual)-expected) > 0.05 {
 			t.Errorf("upload %d is %g times the honest delta, expected %g", order, actual, expected)
 		}
 	}
@@ -128,7 +134,8 @@ func TestUploadsDoNotDependOnCommunityOrTestData(t *testing.T) {
 	}
 	for order, a := range original.uploads {
 		b := changed.uploads[order]
-		if !slices.Equal(a.Delta, b.Delta) || !slices.Equal(a.Signature, b.Signature) || *a.ServedLoss != *b.ServedLoss || *a.LocalLoss != *b.LocalLoss {
+		if !slices.Equal(a.Delta, b.Delta) || !slices.Equal(a.Signature, b.Signature) ||
+			*a.ServedLoss != *b.ServedLoss || *a.LocalLoss != *b.LocalLoss {
 			t.Errorf("upload %d changed", order)
 		}
 	}

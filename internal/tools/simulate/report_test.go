@@ -62,7 +62,8 @@ func TestRecoveryIgnoresFaultyAndOneTimeClients(t *testing.T) {
 func TestDiscoveryIsWhenTheCommunityGetsItsOwnGroup(t *testing.T) {
 	w, run := newLabelledRun("abababababab", "121212121212")
 	if c := NewReport(w, run, nil).Communities[1]; *c.DiscoveredAtSeconds != 48*secondsPerHour+1 || *c.ClientsAtDiscovery != 6 {
-		t.Fatalf("discovered at %g s after %d clients, expected its first check-in of hour 48 and 6", *c.DiscoveredAtSeconds, *c.ClientsAtDiscovery)
+		t.Fatalf("discovered at %g s after %d clients, expected its first check-in of hour 48 and 6",
+			*c.DiscoveredAtSeconds, *c.ClientsAtDiscovery)
 	}
 }
 
@@ -97,7 +98,8 @@ func TestGapsWeighCommunitiesEqually(t *testing.T) {
 	w.CentralLosses, run.Scores = map[string]float64{"a": 4.5, "b": 2.25}, []Score{{Loss: 3}, {Loss: 5}, {Loss: 2}}
 	report := NewReport(w, run, nil)
 	if *report.GapSummary != (GapSummary{-0.375, -0.25, "b"}) || *report.Communities[0].CentralGap != (CentralGap{4.5, -0.5}) {
-		t.Errorf("the summary is %+v and community a has %+v, expected gaps of -0.5 and -0.25", report.GapSummary, report.Communities[0].CentralGap)
+		t.Errorf("the summary is %+v and community a has %+v, expected gaps of -0.5 and -0.25",
+			report.GapSummary, report.Communities[0].CentralGap)
 	}
 }
 
@@ -125,7 +127,8 @@ func TestReportHasTheDocumentedFields(t *testing.T) {
 		}
 	}
 	var table strings.Builder
-	if err := report.WriteTable(&table); err != nil || strings.Contains(table.String(), "\x1b") || !strings.Contains(table.String(), `\x1b`) {
+	if err := report.WriteTable(&table); err != nil ||
+		strings.Contains(table.String(), "\x1b") || !strings.Contains(table.String(), `\x1b`) {
 		t.Errorf("table is %q with error %v, expected the escaped community name", table.String(), err)
 	}
 }

@@ -22,7 +22,9 @@ func TestRetriesAreLoggedWithTheirCause(t *testing.T) {
 	}))
 	defer server.Close()
 	var log strings.Builder
-	w := &workload.Workload{Tensors: []model.Tensor{{Name: "w", Shape: []int{1}}}, InitialParameters: []float32{0}, SignatureScales: []float32{1}}
+	w := &workload.Workload{
+		Tensors: []model.Tensor{{Name: "w", Shape: []int{1}}}, InitialParameters: []float32{0}, SignatureScales: []float32{1},
+	}
 	_, err := ConnectCluster(t.Context(), w, ClusterOptions{Endpoints: []string{server.URL}, RetryLog: &log})
 	if !strings.Contains(log.String(), "503") {
 		t.Errorf("the log is %q after the error %v, expected status 503 in it", log.String(), err)

@@ -55,10 +55,12 @@ func (r *Report) WriteTable(output io.Writer) error {
 			r.MeanRegret, r.WorstRegret, escapeName(r.WorstCommunity), r.HasNoHarm, r.IsNearOracle)
 	}
 	if r.GapSummary != nil {
-		fmt.Fprintf(table, "Gap to centralized training: mean %+.3f, worst %+.3f (%s).\n", r.MeanGap, r.WorstGap, escapeName(r.WorstGapCommunity))
+		fmt.Fprintf(table, "Gap to centralized training: mean %+.3f, worst %+.3f (%s).\n",
+			r.MeanGap, r.WorstGap, escapeName(r.WorstGapCommunity))
 	}
 	if r.RiseSummary != nil {
-		fmt.Fprintf(table, "Worst deployed loss at any hour: %.3f above the community's earlier best (%s), %.3f above the initial model's.\n",
+		fmt.Fprintf(table,
+			"Worst deployed loss at any hour: %.3f above the community's earlier best (%s), %.3f above the initial model's.\n",
 			r.WorstRise, escapeName(r.WorstRiseCommunity), r.WorstExcess)
 	}
 	r.writeComparison(table)
@@ -77,7 +79,8 @@ func (r *Report) writeComparison(table io.Writer) {
 		if m.Accuracy != nil {
 			accuracy = fmt.Sprintf("%.2f%%", 100**m.Accuracy)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%+.3f\t%+.3f\t%t\t%s\n", m.Method, m.Setting, partition, m.MeanRegret, m.WorstRegret, m.HasNoHarm, accuracy)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%+.3f\t%+.3f\t%t\t%s\n", m.Method,
+			m.Setting, partition, m.MeanRegret, m.WorstRegret, m.HasNoHarm, accuracy)
 	}
 }
 

@@ -87,7 +87,9 @@ func NewEstimator(load Load) (*Estimator, error) {
 	}
 	load.setDefaultSizes()
 	model := make(engine.Values, load.ParameterCount)
-	layout := engine.Layout{ParameterCount: len(model), SignatureSize: task.DefaultSignatureSize, Geometry: &tensor.Geometry{Length: len(model)}}
+	layout := engine.Layout{
+		ParameterCount: len(model), SignatureSize: task.DefaultSignatureSize, Geometry: &tensor.Geometry{Length: len(model)},
+	}
 	layout.Geometry.AddTensor(0, []int{max(1, len(model)/rowLength), min(len(model), rowLength)}, model)
 	return &Estimator{load, engine.NewState(settings, layout, model, 1)}, nil
 }
@@ -99,7 +101,8 @@ func (e *Estimator) SelectCluster(coreCount, linkBytesPerSecond float64) (Estima
 	var estimate Estimate
 	for nodeCount := minNodeCount; nodeCount <= consensus.MaxMemberCount; nodeCount += 2 {
 		estimate = e.EstimateCluster(nodeCount)
-		if usage := estimate.ZoneDown; usage.CoreCount <= maxUtilization*coreCount && usage.SentBytesPerSecond <= maxUtilization*linkBytesPerSecond {
+		if usage := estimate.ZoneDown; usage.CoreCount <= maxUtilization*coreCount &&
+			usage.SentBytesPerSecond <= maxUtilization*linkBytesPerSecond {
 			return estimate, nil
 		}
 	}
@@ -111,10 +114,13 @@ func (e *Estimator) SelectCluster(coreCount, linkBytesPerSecond float64) (Estima
 func (e *Estimator) EstimateCluster(nodeCount int) Estimate {
 	// Fewer than five nodes each need their own zone.
 	lostCount := min((nodeCount+zoneCount-1)/zoneCount, (nodeCount-1)/2)
-	estimate := Estimate{NodeCount: nodeCount, AllUp: e.estimateUsage(nodeCount, nodeCount), ZoneDown: e.estimateUsage(nodeCount, nodeCount-lostCount)}
+	estimate := Estimate{
+		NodeCount: nodeCount, AllUp: e.estimateUsage(nodeCount, nodeCount), ZoneDown: e.estimateUsage(nodeCount, nodeCount-lostCount),
+	}
 
 	// Smaller caches than the default's are enough while they cause no further traffic.
-	shareBytes := max(estimate.ZoneDown.payloadCacheBytes, float64(e.GroupCount)*e.countReleasedBodyBytes(), stepModelCount*4*float64(e.ParameterCount))
+	shareBytes := max(estimate.ZoneDown.payloadCacheBytes,
+		float64(e.GroupCount)*e.countReleasedBodyBytes(), stepModelCount*4*float64(e.ParameterCount))
 	estimate.MemoryBytes = config.MinMemoryBytes
 	for estimate.MemoryBytes < config.DefaultMemoryBytes && node.ComputeMemoryShareBytes(estimate.MemoryBytes) < int64(shareBytes) {
 		estimate.MemoryBytes += memoryStepBytes
@@ -124,7 +130,8 @@ func (e *Estimator) EstimateCluster(nodeCount int) Estimate {
 	plan := capacity.NewPlan(e.state, catalog.RoundDefinitionBytes(8*e.ParameterCount), nodeCount, 0)
 	disk := &estimate.Disk
 	disk.LedgerBytes, disk.GroupBytes = capacity.CountLedgerBytes(e.ClientCount), plan.CountNodeBytes(e.GroupCount)
-	disk.PayloadBytes = capacity.CountPayloadBytes(estimate.ZoneDown.payloadRate*epoch.MaxPayloadLifetime.Seconds(), estimate.ZoneDown.heldBytes)
+	disk.PayloadBytes = capacity.CountPayloadBytes(estimate.ZoneDown.payloadRate*epoch.MaxPayloadLifetime.Seconds(),
+		estimate.ZoneDown.heldBytes)
 	disk.TotalBytes = disk.LedgerBytes + disk.GroupBytes + disk.PayloadBytes
 	disk.UsedBytes = plan.EstimateUsedBytes(e.GroupCount, e.ClientCount) +
 		int64(estimate.AllUp.heldBytes+(estimate.AllUp.payloadRate+estimate.AllUp.blobRate)*recordLifetimeSeconds)

@@ -12,7 +12,9 @@ var keyboardLoad = Load{ParameterCount: 6_400_000, GroupCount: 240, ClientCount:
 // The measured values are those of journal/sizing.md. If the design's byte counts change, measure them again.
 func TestEstimatesAreWithinAQuarterOfMeasuredRuns(t *testing.T) {
 	keyboard := require.Value(NewEstimator(keyboardLoad)).EstimateCluster(12)
-	local := require.Value(NewEstimator(Load{ParameterCount: 1_400_000, GroupCount: 12, ClientCount: 7000, UploadsPerSecond: 60})).EstimateCluster(6)
+	local := require.Value(NewEstimator(Load{
+		ParameterCount: 1_400_000, GroupCount: 12, ClientCount: 7000, UploadsPerSecond: 60,
+	})).EstimateCluster(6)
 	for _, figure := range []struct {
 		name               string
 		estimate, measured float64
@@ -26,7 +28,8 @@ func TestEstimatesAreWithinAQuarterOfMeasuredRuns(t *testing.T) {
 		{"local disk in use", float64(local.Disk.UsedBytes), 0.419e9},
 		{"local peer bytes", local.AllUp.PeerBytesPerSecond, 9.55e6},
 	} {
-		require.True(t, math.Abs(figure.estimate/figure.measured-1) <= 0.25, "%s: estimated %.3g, measured %.3g", figure.name, figure.estimate, figure.measured)
+		require.True(t, math.Abs(figure.estimate/figure.measured-1) <= 0.25,
+			"%s: estimated %.3g, measured %.3g", figure.name, figure.estimate, figure.measured)
 	}
 }
 
@@ -53,7 +56,9 @@ func TestEstimatesArePositiveAndFiniteForExtremeLoads(t *testing.T) {
 		estimator := require.Value(NewEstimator(load))
 		for nodeCount := 1; nodeCount <= 64; nodeCount += 3 {
 			e := estimator.EstimateCluster(nodeCount)
-			for _, value := range []float64{float64(e.Disk.GroupBytes), float64(e.Disk.PayloadBytes), e.AllUp.SentBytesPerSecond, e.ZoneDown.CoreCount} {
+			for _, value := range []float64{
+				float64(e.Disk.GroupBytes), float64(e.Disk.PayloadBytes), e.AllUp.SentBytesPerSecond, e.ZoneDown.CoreCount,
+			} {
 				require.True(t, value >= 0 && value < 1e18, "%+v gives %+v", load, e)
 			}
 			require.True(t, 2*e.ZoneDown.RunningCount > nodeCount, "%d of %d nodes are no majority", e.ZoneDown.RunningCount, nodeCount)

@@ -117,6 +117,7 @@ func (e *Estimator) estimateUsage(nodeCount, runningCount int) Usage {
 		RunningCount:       runningCount,
 		CoreCount:          (secondsPerUpload*e.UploadsPerSecond + secondsPerSentByte*(peerRate+downloadRate)) / running,
 		SentBytesPerSecond: (peerRate + downloadRate) / running, PeerBytesPerSecond: peerRate / running,
-		payloadRate: uploadRate * storedShare, blobRate: blobRate, heldBytes: cacheBytes * storedShare, payloadCacheBytes: cacheBytes / running,
+		payloadRate: uploadRate * storedShare, blobRate: blobRate,
+		heldBytes: cacheBytes * storedShare, payloadCacheBytes: cacheBytes / running,
 	}
 }

@@ -61,7 +61,8 @@ func CheckHistory(history *History) []CheckResult {
 		{CheckCounters, "P1: each group counts exactly its acknowledged updates", checkCounters, isAlwaysApplicable},
 		{CheckMarks, "P1: a marked update enters its group's parameters once, and stays", checkMarks, isAlwaysApplicable},
 		{CheckMarkWeights, "P1: like updates of an epoch have like weights", checkMarkWeights, (*History).hasLikeMarks},
-		{CheckServedMarks, "P1: a marked update is released by its own group, and stays served", checkServedMarks, (*History).hasReleasableMarks},
+		{CheckServedMarks, "P1: a marked update is released by its own group, and stays served",
+			checkServedMarks, (*History).hasReleasableMarks},
 		{CheckServedSteps, "P1: later releases do not apply a released update again", checkServedSteps, (*History).hasManyReleases},
 		{CheckNoisyMarks, "P1: a marked update moves its group's model most at its release", checkNoisyMarks, (*History).hasNoisyReleases},
 		{CheckWindows, "a client has one update in a window, within its budget", checkWindows, (*History).hasNoisyReleases},
@@ -119,7 +120,8 @@ func (r Refusal) isPermitted() bool {
 func checkRefusals(history *History, result *CheckResult) {
 	for refusal, count := range history.Refusals {
 		result.ObservationCount += count
-		if isPrivacyRefusal := history.IsPrivate && slices.Contains(privacyRefusals, refusal.Code); !refusal.isPermitted() && !isPrivacyRefusal {
+		if isPrivacyRefusal := history.IsPrivate &&
+			slices.Contains(privacyRefusals, refusal.Code); !refusal.isPermitted() && !isPrivacyRefusal {
 			result.addViolation("%d valid requests got %+v", count, refusal)
 		}
 	}

@@ -115,7 +115,8 @@ func (p windowPair) hasEvent(events []api.Event, matches func(api.Event) bool) b
 func (p windowPair) isOperatorMerge(event api.Event) bool {
 	// A restore can undo any split.
 	return event.Type == api.EventRestore ||
-		event.Source == operatorSource && event.Successor != 0 && max(p.computeShare(event.Group), p.computeShare(event.Successor)) > lostShare
+		event.Source == operatorSource && event.Successor != 0 &&
+			max(p.computeShare(event.Group), p.computeShare(event.Successor)) > lostShare
 }
 
 // isForeignMerge reports whether event merges a group of the community into one that did not serve it.
@@ -174,7 +175,8 @@ func checkCommunities(history *History, result *CheckResult) {
 			case totalCount < minCommunityUpdates:
 			case ownedSince[community] == 0:
 				// The first review can find too little evidence in fewer than minSplitClients clients.
-				canKeepGroup := clientCounts[community] >= minSplitClients || clientCounts[community] >= minCommunityClients && current.followsReview(history.Events)
+				canKeepGroup := clientCounts[community] >= minSplitClients ||
+					clientCounts[community] >= minCommunityClients && current.followsReview(history.Events)
 				if ownCount >= ownedShare*totalCount && canKeepGroup {
 					ownedSince[community] = current.firstEpoch
 				}

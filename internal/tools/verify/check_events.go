@@ -19,7 +19,8 @@ func checkEvents(history *History, result *CheckResult) {
 	for _, read := range history.EventReads {
 		result.ObservationCount++
 		if !slices.Equal(read.Digests, digests[:min(len(read.Digests), len(digests))]) {
-			result.addViolation("the %d events of endpoint %d are not a prefix of the longest history", len(read.Digests), read.EndpointIndex)
+			result.addViolation("the %d events of endpoint %d are not a prefix of the longest history",
+				len(read.Digests), read.EndpointIndex)
 		}
 	}
 	visitRegressions(history.EventReads,

@@ -17,7 +17,8 @@ import (
 const cohortStride = 2
 
 // unsignedCohortToken enrolls a client at a node without authentication.
-var unsignedCohortToken = base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + base64.RawURLEncoding.EncodeToString([]byte(`{"acfl_grouping":true}`)) + "."
+var unsignedCohortToken = base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) +
+	"." + base64.RawURLEncoding.EncodeToString([]byte(`{"acfl_grouping":true}`)) + "."
 
 // privacyRefusals are the definite refusals that a private task may give to a valid upload.
 var privacyRefusals = []api.Code{api.CodeWindowExhausted, api.CodeTicketExpired}
@@ -50,8 +51,10 @@ func checkWindows(history *History, result *CheckResult) {
 			minWindows[receipt.Epoch], maxWindows[receipt.Epoch] = history.findWindowRange(receipt.Epoch)
 		}
 		result.ObservationCount++
-		if gap, limit := maxGap*receipt.Balance, maxWindows[receipt.Epoch]-minWindows[previousEpochs[update.Client]]; gap < 1 || gap > limit {
-			result.addViolation("%v uses the budget of %v windows, but at most %v have begun since the client's previous update", update, gap, limit)
+		if gap, limit := maxGap*receipt.Balance, maxWindows[receipt.Epoch]-minWindows[previousEpochs[update.Client]]; gap < 1 ||
+			gap > limit {
+			result.addViolation(
+				"%v uses the budget of %v windows, but at most %v have begun since the client's previous update", update, gap, limit)
 		}
 		previousEpochs[update.Client] = receipt.Epoch
 	}
@@ -94,7 +97,8 @@ func checkNoisyMarks(history *History, result *CheckResult) {
 	slices.SortFunc(updates, func(a, b *Update) int { return cmp.Compare(a.Receipts[0].Epoch, b.Receipts[0].Epoch) })
 	groups := history.buildLineage()
 	var former, released, unreleased []float64
-	// releaseIndexes holds the index of the first group list that counts an update as released, and lastIndexes that of a group's last change.
+	// releaseIndexes holds the index of the first group list that counts an update as released, and lastIndexes that of
+	// a group's last change.
 	releaseIndexes, lastIndexes := map[*Update]int{}, map[uint64]int{}
 	for index, list := range history.GroupLists {
 		applied := map[uint64][]*Update{}

@@ -98,7 +98,8 @@ func checkFinalSubstitutes(history *History, result *CheckResult) {
 			key.epoch = uint64(groups.getGeneration(read.Version))
 		}
 		if finalDigests[key] = cmp.Or(finalDigests[key], read.BodyDigest); finalDigests[key] != read.BodyDigest {
-			result.addViolation("endpoint %d served a changed model for %s %d at version %d", read.EndpointIndex, api.HeaderModelGroup, id, read.Version)
+			result.addViolation("endpoint %d served a changed model for %s %d at version %d",
+				read.EndpointIndex, api.HeaderModelGroup, id, read.Version)
 		}
 	}
 }
@@ -132,7 +133,8 @@ func checkModelBodies(history *History, result *CheckResult) {
 			result.addViolation("endpoints %d and %d served different models of group %d at version %d",
 				previous.EndpointIndex, read.EndpointIndex, key.group, read.Version)
 		case isReplaced[modelBody{key, read.BodyDigest}]:
-			result.addViolation("endpoint %d served a replaced model of group %d at version %d", read.EndpointIndex, key.group, read.Version)
+			result.addViolation("endpoint %d served a replaced model of group %d at version %d",
+				read.EndpointIndex, key.group, read.Version)
 		default:
 			isReplaced[modelBody{key, previous.BodyDigest}] = true
 			latest[key] = read

@@ -107,7 +107,8 @@ func checkFirstReleases(list api.GroupList, served map[uint64]ServedModel, wasSe
 		}
 		newMarks := new(big.Int).AndNot(served[group.ID].Marks, wasServed)
 		if shared := new(big.Int).And(newMarks, isReleased); shared.Sign() != 0 {
-			result.addViolation("group %d and another group both released mark %d at version %d", group.ID, shared.TrailingZeroBits(), list.Version)
+			result.addViolation("group %d and another group both released mark %d at version %d",
+				group.ID, shared.TrailingZeroBits(), list.Version)
 		}
 		isReleased.Or(isReleased, newMarks)
 	}
@@ -143,6 +144,7 @@ func checkServedSteps(history *History, result *CheckResult) {
 	slices.Sort(ratios)
 	// The comparison is negated so that a NaN is a violation.
 	if median := ratios[len(ratios)/2]; !(median <= maxOldMarkRate) {
-		result.addViolation("in %d releases, earlier updates rose at a median of %.2f times the rate of the released ones", len(ratios), median)
+		result.addViolation("in %d releases, earlier updates rose at a median of %.2f times the rate of the released ones",
+			len(ratios), median)
 	}
 }

@@ -38,7 +38,9 @@ type historyBuilder struct {
 }
 
 func newHistoryBuilder() historyBuilder {
-	return historyBuilder{func(_ int, _ uint64, expected float32) float32 { return expected }, computeTestGroup, func(uint64, map[uint64][]float32) {}}
+	return historyBuilder{
+		func(_ int, _ uint64, expected float32) float32 { return expected }, computeTestGroup, func(uint64, map[uint64][]float32) {},
+	}
 }
 
 func (b historyBuilder) buildHistory() *History {
@@ -111,10 +113,14 @@ func (b historyBuilder) applyEpoch(h *History, epoch uint64, counts map[uint64]u
 	for len(h.Updates) < int(epoch)*communityWindowSize {
 		index := len(h.Updates)
 		community := index % communityCount
-		receipt := api.Receipt{Sequence: 1, Group: b.chooseGroup(community, epoch), Epoch: epoch, Index: uint64(index + 1), Balance: 1 / float64(1+index%3)}
+		receipt := api.Receipt{
+			Sequence: 1, Group: b.chooseGroup(community, epoch), Epoch: epoch, Index: uint64(index + 1), Balance: 1 / float64(1+index%3),
+		}
 		duplicate := receipt
 		duplicate.Duplicate = true
-		h.Updates = append(h.Updates, &Update{Client: index, Community: community, Sequence: 1, Mark: index + 1, Receipts: []api.Receipt{duplicate, receipt}})
+		h.Updates = append(h.Updates, &Update{
+			Client: index, Community: community, Sequence: 1, Mark: index + 1, Receipts: []api.Receipt{duplicate, receipt},
+		})
 		counts[receipt.Group]++
 	}
 	for _, update := range h.Updates {
@@ -181,10 +187,16 @@ func TestDilutedGroupIsLostIfAReviewCouldSeparateIt(t *testing.T) {
 		clientCount int
 		isViolation bool
 	}{
-		"before the first review": {api.Event{Type: api.EventRetire, Version: testEpochCount, Group: 99, Successor: 1}, minSplitClients, false},
-		"after the first review":  {api.Event{Type: api.EventRetire, Version: testEpochCount - 1, Group: 99, Successor: 1}, minSplitClients, true},
-		"by too few clients":      {api.Event{Type: api.EventRetire, Version: 1, Group: 99, Successor: 1}, minSplitClients - 1, false},
-		"by the first review":     {api.Event{Type: api.EventMerge, Version: testEpochCount, Group: 99, Successor: group}, minSplitClients, true},
+		"before the first review": {
+			api.Event{Type: api.EventRetire, Version: testEpochCount, Group: 99, Successor: 1}, minSplitClients, false,
+		},
+		"after the first review": {
+			api.Event{Type: api.EventRetire, Version: testEpochCount - 1, Group: 99, Successor: 1}, minSplitClients, true,
+		},
+		"by too few clients": {api.Event{Type: api.EventRetire, Version: 1, Group: 99, Successor: 1}, minSplitClients - 1, false},
+		"by the first review": {
+			api.Event{Type: api.EventMerge, Version: testEpochCount, Group: 99, Successor: group}, minSplitClients, true,
+		},
 	} {
 		builder := newHistoryBuilder()
 		builder.chooseGroup = func(community int, epoch uint64) uint64 {
@@ -237,7 +249,9 @@ func TestCommunityThatLosesItsGroupIsFound(t *testing.T) {
 				history.Events = append(history.Events, api.Event{Type: api.EventRetire, Group: 99, Successor: 1})
 			}
 			if test.isMerged {
-				history.Events = append(history.Events, api.Event{Type: api.EventMerge, Version: test.firstSharedEpoch - 1, Group: group, Successor: 1})
+				history.Events = append(history.Events, api.Event{
+					Type: api.EventMerge, Version: test.firstSharedEpoch - 1, Group: group, Successor: 1,
+				})
 			}
 			if failed := listFailedChecks(history); slices.Contains(failed, CheckCommunities) != test.isViolation {
 				t.Errorf("failed checks are %v; a violation of %s is expected: %t", failed, CheckCommunities, test.isViolation)
@@ -261,7 +275,8 @@ func TestBadHistoryFailsItsCheck(t *testing.T) {
 		{"served although unreleased", CheckServedMarks, func(h *History) { h.GroupLists[1].Groups[0].UnreleasedUpdateCount++ }},
 		{"no like marks observed", CheckMarkWeights, func(h *History) { h.MarkChanges = nil }},
 		{"no final model", CheckMarks, func(h *History) { h.FinalModels = nil }},
-		{"no common log index", CheckStateHashes, func(h *History) { h.StateHashes, h.FinalStatuses = nil, slices.Repeat(h.FinalStatuses, 2) }},
+		{"no common log index", CheckStateHashes,
+			func(h *History) { h.StateHashes, h.FinalStatuses = nil, slices.Repeat(h.FinalStatuses, 2) }},
 		{"no redirect followed", CheckRedirects, func(h *History) { h.Reads = h.Reads[:2] }},
 		{"no read", CheckReads, func(h *History) { h.Reads = nil }},
 		{"diverged events", CheckEvents, func(h *History) { h.EventReads[1].Digests[0]++ }},
@@ -273,7 +288,8 @@ func TestBadHistoryFailsItsCheck(t *testing.T) {
 		{"merge into ended group", CheckEvents, func(h *History) {
 			h.Events = append(h.Events, api.Event{Sequence: 3, Version: 9, Group: 1, Successor: 3})
 		}},
-		{"reused ID", CheckEvents, func(h *History) { h.Events = append(h.Events, api.Event{Sequence: 3, Version: 9, Group: 1, Child: 3}) }},
+		{"reused ID", CheckEvents,
+			func(h *History) { h.Events = append(h.Events, api.Event{Sequence: 3, Version: 9, Group: 1, Child: 3}) }},
 		{"diverged state", CheckStateHashes, func(h *History) { h.StateHashes[1].Hash = "c" }},
 		{"older version", CheckReads, func(h *History) { h.Reads[1].Start = 6 }},
 		{"older last sequence", CheckReads, func(h *History) { h.Reads[3].LastSequence = 0 }},
@@ -287,7 +303,8 @@ func TestBadHistoryFailsItsCheck(t *testing.T) {
 		{"unevaluated model released", CheckReleases, func(h *History) { delete(h.LossReports, 21) }},
 		{"worse model released", CheckReleases, func(h *History) { h.Reads[2].BodyDigest = 22 }},
 		{"no Retry-After", CheckRefusals, func(h *History) { h.Refusals[Refusal{Status: http.StatusServiceUnavailable}]++ }},
-		{"definite refusal", CheckRefusals, func(h *History) { h.Refusals[Refusal{Status: http.StatusForbidden, Code: api.CodeInvalidTicket}]++ }},
+		{"definite refusal", CheckRefusals,
+			func(h *History) { h.Refusals[Refusal{Status: http.StatusForbidden, Code: api.CodeInvalidTicket}]++ }},
 		{"refused update in a model", CheckRefusedUpdates, func(h *History) { h.Updates[1].Receipts, h.Updates[1].IsRefused = nil, true }},
 		{"refused update in a check-in", CheckRefusedUpdates, func(h *History) { h.Reads[3].LastSequence = 2 }},
 		{"unacknowledged update", CheckRecovery, func(h *History) { h.Updates[0].Receipts = nil }},
@@ -308,7 +325,9 @@ func TestReplacedModelNeverReturns(t *testing.T) {
 	history := &History{LossReports: map[uint64][]groupEpoch{21: {{1, 6}}}}
 	for version, digest := range map[uint64]uint64{4: 21, 5: 24, 8: 21} {
 		history.Reads = append(history.Reads,
-			Read{Group: 1, Version: version, BodyDigest: digest}, Read{Group: 1, Version: version, Kind: ModelExact, BodyDigest: digest + 10})
+			Read{Group: 1, Version: version, BodyDigest: digest}, Read{
+				Group: 1, Version: version, Kind: ModelExact, BodyDigest: digest + 10,
+			})
 	}
 	var result CheckResult
 	if checkModelBodies(history, &result); result.ViolationCount != 2 {
@@ -320,7 +339,9 @@ func TestNodesSelectTheSameModelForOneClient(t *testing.T) {
 	for client, expectedCount := range []int{1, 0} {
 		history := &History{
 			GroupLists: []api.GroupList{{}},
-			Reads:      []Read{{Group: 1, Version: 2, BodyDigest: 21}, {Group: 1, Version: 2, Client: client, Substitute: new(uint64(0)), BodyDigest: 10}},
+			Reads: []Read{{Group: 1, Version: 2, BodyDigest: 21}, {
+				Group: 1, Version: 2, Client: client, Substitute: new(uint64(0)), BodyDigest: 10,
+			}},
 		}
 		var result CheckResult
 		if checkReads(history, &result); result.ViolationCount != expectedCount {
@@ -336,8 +357,10 @@ func TestSubstituteIsTheCurrentModelOfItsGroup(t *testing.T) {
 		isValid            bool
 	}{{0, 10, true}, {0, 20, false}, {2, 23, true}, {2, 20, false}, {3, 32, true}, {3, 35, false}} {
 		history := &History{
-			GroupLists: []api.GroupList{{Version: 1, Groups: []api.Group{{ID: 1}, {ID: 2, ReleasedVersion: 1}, {ID: 3, ReleasedVersion: 1}}}},
-			Events:     []api.Event{{Type: api.EventMerge, Group: 3, Successor: 1, Version: 2}},
+			GroupLists: []api.GroupList{
+				{Version: 1, Groups: []api.Group{{ID: 1}, {ID: 2, ReleasedVersion: 1}, {ID: 3, ReleasedVersion: 1}}},
+			},
+			Events: []api.Event{{Type: api.EventMerge, Group: 3, Successor: 1, Version: 2}},
 			Reads: []Read{
 				{Group: 1, Version: 1, BodyDigest: 10}, {Group: 2, Version: 1, BodyDigest: 20}, {Group: 2, Version: 2, BodyDigest: 23},
 				{Group: 1, Version: 2, Substitute: new(uint64(3)), BodyDigest: 32},

@@ -62,7 +62,8 @@ func checkCounters(history *History, result *CheckResult) {
 			}
 		}
 		for _, group := range list.Groups {
-			if !isInRange(group.AppliedUpdateCount+group.HeldUpdateCount, expected[group.ID]) || group.AppliedUpdateCount < minApplied[group.ID] {
+			if !isInRange(group.AppliedUpdateCount+group.HeldUpdateCount, expected[group.ID]) ||
+				group.AppliedUpdateCount < minApplied[group.ID] {
 				result.addViolation("group %d counts %d updates and holds %d at version %d, but %d were acknowledged",
 					group.ID, group.AppliedUpdateCount, group.HeldUpdateCount, list.Version, expected[group.ID])
 			}
@@ -190,7 +191,9 @@ func checkMarkWeights(history *History, result *CheckResult) {
 				weightRatio = 1
 			}
 			isRatioWithin := func(low, high float64) bool {
-				return slices.ContainsFunc([]float64{1, aggregator.DominantClientWeight, 1 / aggregator.DominantClientWeight}, func(factor float64) bool {
+				return slices.ContainsFunc([]float64{
+					1, aggregator.DominantClientWeight, 1 / aggregator.DominantClientWeight,
+				}, func(factor float64) bool {
 					return ratio >= minRateRatio*factor*low && ratio <= maxRateRatio*factor*high
 				})
 			}

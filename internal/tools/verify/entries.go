@@ -61,7 +61,8 @@ func checkEntries(history *History, result *CheckResult) {
 		if latest := latestIDs[key]; !id.Precedes(latest) {
 			latestIDs[key] = id
 		} else if offer.IsBinding {
-			result.addViolation("endpoint %d offered entry %v to client %d, which had received %v", offer.EndpointIndex, id, offer.Client, latest)
+			result.addViolation("endpoint %d offered entry %v to client %d, which had received %v",
+				offer.EndpointIndex, id, offer.Client, latest)
 		}
 	}
 }

@@ -50,7 +50,8 @@ func (r *Run) reportLosses(endpointIndex int, client *simulatedClient, checkIn r
 		}
 	})
 	_, err = r.sendRequest(r.runContext, endpointIndex, request{
-		kind: RequestEvaluation, method: http.MethodPost, path: "/v1/clients/" + client.id + "/evaluations", token: client.token, body: requestBody{body},
+		kind: RequestEvaluation, method: http.MethodPost,
+		path: "/v1/clients/" + client.id + "/evaluations", token: client.token, body: requestBody{body},
 	})
 	return err
 }
@@ -60,7 +61,8 @@ func (r *Run) readModelDigest(endpointIndex int, client *simulatedClient, url st
 	if digest, found := r.modelDigests.Load(url); found {
 		return digest.(uint64), nil
 	}
-	received, err := r.sendRequest(r.runContext, endpointIndex, request{kind: RequestEvaluation, method: http.MethodGet, path: url, token: client.token})
+	received, err := r.sendRequest(r.runContext, endpointIndex,
+		request{kind: RequestEvaluation, method: http.MethodGet, path: url, token: client.token})
 	if err != nil {
 		return 0, err
 	}
@@ -113,7 +115,8 @@ func checkReleases(history *History, result *CheckResult) {
 				}
 				result.ObservationCount++
 				if reportCount := len(history.LossReports[digest]); reportCount == 0 || !isBetterModel(digest) {
-					result.addViolation("group %d released a model at version %d that no client reported as better, and %d as worse", group.ID, release.epoch, reportCount)
+					result.addViolation("group %d released a model at version %d that no client reported as better, and %d as worse",
+						group.ID, release.epoch, reportCount)
 				}
 			}
 		}

@@ -90,11 +90,14 @@ type Injector struct {
 
 // NewInjector returns an injector whose choices follow from the run's seed. otherRuns load other tasks of the cluster.
 func NewInjector(run *Run, cluster Cluster, otherRuns ...*Run) *Injector {
-	return &Injector{rand.New(rand.NewPCG(run.options.Seed, 1<<62)), run, append(otherRuns, run), cluster, map[uint64]bool{}, map[uint64]bool{}}
+	return &Injector{
+		rand.New(rand.NewPCG(run.options.Seed, 1<<62)), run, append(otherRuns, run), cluster, map[uint64]bool{}, map[uint64]bool{},
+	}
 }
 
 // InjectFaults injects kinds in shuffled rounds until the load's duration has passed or a fault fails.
-// All nodes are voters again, and those that lost data repaired, before each next fault, which keeps disk loss within the tolerated minority.
+// All nodes are voters again, and those that lost data repaired, before each next fault, which keeps disk loss within
+// the tolerated minority.
 // A failure is a violation of the recovery check.
 func (i *Injector) InjectFaults(kinds []FaultKind) {
 	ctx, cancel := context.WithDeadline(i.run.runContext, i.run.startTime.Add(i.run.options.Duration))
@@ -167,7 +170,8 @@ func (i *Injector) checkVoter(ctx context.Context, nodeID uint64) error {
 	status, err := i.run.readStatus(ctx, int(nodeID-1))
 	isVoter := slices.ContainsFunc(status.Members, func(member api.Member) bool { return member.NodeID == nodeID && member.Voter })
 	if err == nil && (eventsErr != nil || !isVoter || i.needsRepair[nodeID] && status.State != stateServing) {
-		return errors.Join(fmt.Errorf("is in state %q with members %+v and alarms %q", status.State, status.Members, status.Alarms), eventsErr)
+		return errors.Join(fmt.Errorf("is in state %q with members %+v and alarms %q",
+			status.State, status.Members, status.Alarms), eventsErr)
 	}
 	return err
 }

@@ -26,7 +26,8 @@ func (i *Injector) changeMembers(change func(*client.Admin, context.Context) err
 		for index := range options.Endpoints {
 			status, err := i.run.readStatus(ctx, index)
 			if err != nil || status.State != stateServing && status.State != api.StateRepairing || !isDone(status.Members) {
-				return errors.Join(fmt.Errorf("node %d is in state %q with members %+v", index+1, status.State, status.Members), err, changeErr)
+				return errors.Join(fmt.Errorf("node %d is in state %q with members %+v",
+					index+1, status.State, status.Members), err, changeErr)
 			}
 		}
 		return nil
@@ -39,7 +40,8 @@ func isVoterIn(members []api.Member, expected api.Member) bool {
 	})
 }
 
-// addAndRemoveMembers adds two nodes, restarts nodeIDs, and removes the two again. Half of the time the second is killed and removed as lost.
+// addAndRemoveMembers adds two nodes, restarts nodeIDs, and removes the two again.
+// Half of the time the second is killed and removed as lost.
 func addAndRemoveMembers(ctx context.Context, i *Injector, nodeIDs []uint64) error {
 	var added []api.Member
 	for range 2 {
@@ -62,7 +64,9 @@ func addAndRemoveMembers(ctx context.Context, i *Injector, nodeIDs []uint64) err
 		if index == 1 && i.Random.IntN(2) == 0 {
 			remove, err = (*client.Admin).RemoveLostMember, i.cluster.Kill(member.NodeID)
 		}
-		err = errors.Join(err, i.changeMembers(func(admin *client.Admin, ctx context.Context) error { return remove(admin, ctx, member.NodeID) },
+		err = errors.Join(err, i.changeMembers(func(admin *client.Admin, ctx context.Context) error {
+			return remove(admin, ctx, member.NodeID)
+		},
 			func(members []api.Member) bool { return !isVoterIn(members, member) }))
 		if err = errors.Join(err, i.cluster.Kill(member.NodeID)); err != nil {
 			return fmt.Errorf("remove node %d: %w", member.NodeID, err)

@@ -10,7 +10,9 @@ import (
 // isApplied reports whether list, which has the live group, shows that an update of it with a receipt of epoch is applied.
 // After a merge it can also be false for an applied update, if the other group has earlier ones that are held.
 func isApplied(list api.GroupList, group, epoch uint64) bool {
-	index, isLive := slices.BinarySearchFunc(list.Groups, group, func(listed api.Group, id uint64) int { return cmp.Compare(listed.ID, id) })
+	index, isLive := slices.BinarySearchFunc(list.Groups, group, func(listed api.Group, id uint64) int {
+		return cmp.Compare(listed.ID, id)
+	})
 	return epoch <= list.Version && (!isLive || list.Groups[index].FirstHeldEpoch == 0 || epoch < list.Groups[index].FirstHeldEpoch)
 }
 

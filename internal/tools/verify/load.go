@@ -231,5 +231,6 @@ func (r *Run) uploadUpdate(update *Update, q request, a arrival) (isAcknowledged
 // isDefiniteRefusal reports whether err is a transient refusal that guarantees that the request changed nothing.
 func isDefiniteRefusal(err error) bool {
 	problem, isProblem := errors.AsType[*api.Problem](err)
-	return isProblem && slices.Contains([]api.Code{api.CodeUnavailable, api.CodeOverloaded, api.CodeRateLimited, api.CodeBodyTimeout}, problem.Code)
+	return isProblem &&
+		slices.Contains([]api.Code{api.CodeUnavailable, api.CodeOverloaded, api.CodeRateLimited, api.CodeBodyTimeout}, problem.Code)
 }

@@ -17,7 +17,9 @@ import (
 // markRiseTolerance is above the rounding error of a merge.
 const markRiseTolerance = 1.001
 
-var modelResources = map[ModelKind]string{ModelServed: "model", ModelExact: "model", ModelCandidate: "candidate-model", ModelWorking: "working-model"}
+var modelResources = map[ModelKind]string{
+	ModelServed: "model", ModelExact: "model", ModelCandidate: "candidate-model", ModelWorking: "working-model",
+}
 
 func (r *Run) readModel(ctx context.Context, endpointIndex int, group uint64, kind ModelKind) (Read, []byte, error) {
 	q := request{kind: RequestModel, method: http.MethodGet, path: fmt.Sprintf("/v1/groups/%d/%s", group, modelResources[kind])}

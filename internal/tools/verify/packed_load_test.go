@@ -12,7 +12,9 @@ import (
 )
 
 func TestLoadCanSendPackedUpdates(t *testing.T) {
-	options := Options{Rate: 1, Duration: time.Minute, ParameterCount: 1024, SignatureSize: 1, Encoding: api.EncodingI8, RecoveryTimeout: time.Minute}
+	options := Options{
+		Rate: 1, Duration: time.Minute, ParameterCount: 1024, SignatureSize: 1, Encoding: api.EncodingI8, RecoveryTimeout: time.Minute,
+	}
 	require.NoError(t, options.Validate())
 	options.Encoding = api.EncodingPacked
 	require.NoError(t, options.Validate())
@@ -23,6 +25,7 @@ func TestPackedUpdateHasPackedTensor(t *testing.T) {
 	w := newWorkload(Options{ParameterCount: parameterCount, SignatureSize: 4, Encoding: api.EncodingPacked})
 	body := require.Value(tensor.Parse(bytes.Join(w.encodeUpdate(w.encodeSignature(&w.clients[0]), mark), nil)))
 	for _, name := range []string{api.SignatureTensor, api.PackedPrefix + weightsTensor} {
-		require.True(t, slices.ContainsFunc(body.Tensors, func(part tensor.Tensor) bool { return part.Name == name }), "the update lacks the tensor %s", name)
+		require.True(t, slices.ContainsFunc(body.Tensors, func(part tensor.Tensor) bool { return part.Name == name }),
+			"the update lacks the tensor %s", name)
 	}
 }

@@ -72,7 +72,9 @@ func (h *History) splitGenerations() []*History {
 		}
 		part.LossReports = map[uint64][]groupEpoch{}
 		for digest, reports := range h.LossReports {
-			part.LossReports[digest] = slices.DeleteFunc(slices.Clone(reports), func(report groupEpoch) bool { return isOutside(report.epoch) })
+			part.LossReports[digest] = slices.DeleteFunc(slices.Clone(reports), func(report groupEpoch) bool {
+				return isOutside(report.epoch)
+			})
 		}
 		generations[number] = &part
 	}
@@ -108,7 +110,8 @@ func checkRemovedCounts(history *History, result *CheckResult) {
 			}
 		}
 		if result.ObservationCount++; r.RemovedUpdateCount < expectedCount || r.RemovedUpdateCount > expectedCount+unknownCount {
-			result.addViolation("the restore at version %d counts %d removed updates, expected %d", r.version, r.RemovedUpdateCount, expectedCount)
+			result.addViolation("the restore at version %d counts %d removed updates, expected %d",
+				r.version, r.RemovedUpdateCount, expectedCount)
 		}
 	}
 }

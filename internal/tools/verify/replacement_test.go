@@ -47,10 +47,16 @@ func TestFaultyReplacementIsFound(t *testing.T) {
 		history  *History
 		expected []string
 	}{
-		"correct":        {buildReplacedHistory(removedCount, keepModels), nil},
-		"wrong count":    {buildReplacedHistory(removedCount-1, keepModels), []string{CheckCounters}},
-		"update lost":    {buildReplacedHistory(removedCount, func(models map[uint64][]float32) { models[1][keptMark] = 0 }), []string{CheckMarks, CheckServedMarks}},
-		"update remains": {buildReplacedHistory(removedCount, func(models map[uint64][]float32) { models[1][removedMark] = 0.1 }), []string{CheckMarks, CheckServedMarks}},
+		"correct":     {buildReplacedHistory(removedCount, keepModels), nil},
+		"wrong count": {buildReplacedHistory(removedCount-1, keepModels), []string{CheckCounters}},
+		"update lost": {
+			buildReplacedHistory(removedCount, func(models map[uint64][]float32) { models[1][keptMark] = 0 }),
+			[]string{CheckMarks, CheckServedMarks},
+		},
+		"update remains": {
+			buildReplacedHistory(removedCount, func(models map[uint64][]float32) { models[1][removedMark] = 0.1 }),
+			[]string{CheckMarks, CheckServedMarks},
+		},
 	} {
 		if failed := listFailedChecks(test.history); !slices.Equal(failed, test.expected) {
 			t.Errorf("%s: the failed checks are %v, expected %v", name, failed, test.expected)

@@ -172,7 +172,8 @@ func (r *Run) buildReport(loadDuration time.Duration) *Report {
 func (r *Report) WriteSummary(w io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "seed %d: %d updates acknowledged (p50 %.0f ms, p99 %.0f ms), %d attempts refused, %d check-ins abandoned\n",
-		r.Seed, r.Totals.AcknowledgedCount, r.Totals.AckP50Milliseconds, r.Totals.AckP99Milliseconds, r.Totals.RefusedCount, r.Totals.AbandonedCount)
+		r.Seed, r.Totals.AcknowledgedCount, r.Totals.AckP50Milliseconds,
+		r.Totals.AckP99Milliseconds, r.Totals.RefusedCount, r.Totals.AbandonedCount)
 	fmt.Fprintf(&text, "longest gap in acknowledgments: %.2f s, from %.1f s; %d faults injected; events: %v\n\n",
 		r.LongestGap.DurationSeconds, r.LongestGap.StartSeconds, len(r.Faults), r.EventCounts)
 	text.WriteString("CHECK\tOBSERVATIONS\tVIOLATIONS\tPROMISE\n")

@@ -152,7 +152,9 @@ func (r *Run) createTask(ctx context.Context) error {
 	path := fmt.Sprintf("/v1/task?%s=%t", api.WithAudit, !r.options.OmitsAudit)
 	err := syncutil.RepeatUntilSuccess(ctx, stepRetryDelay, func() error {
 		endpointIndex := r.chooseReadyEndpoint()
-		_, err := r.sendRequest(ctx, endpointIndex, request{kind: RequestAdmin, method: http.MethodPut, path: path, body: r.workload.encodeTask(r.options.PrivacyWindowSeconds)})
+		_, err := r.sendRequest(ctx, endpointIndex, request{
+			kind: RequestAdmin, method: http.MethodPut, path: path, body: r.workload.encodeTask(r.options.PrivacyWindowSeconds),
+		})
 		if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Status < http.StatusInternalServerError {
 			rejection = err
 			return nil
@@ -226,7 +228,8 @@ func (r *Run) runFinalStep(description string, step func(context.Context) error)
 	defer cancel()
 	if err := syncutil.RepeatUntilSuccess(ctx, stepRetryDelay, func() error { return step(ctx) }); err != nil {
 		r.recordHistory(func(history *History) {
-			history.RecoveryFailures = append(history.RecoveryFailures, fmt.Sprintf("%s within %v: %v", description, r.options.RecoveryTimeout, err))
+			history.RecoveryFailures = append(history.RecoveryFailures,
+				fmt.Sprintf("%s within %v: %v", description, r.options.RecoveryTimeout, err))
 		})
 	}
 }

@@ -146,7 +146,8 @@ func (w *workload) encodeTask(privacyWindowSeconds uint64) requestBody {
 	options := fmt.Sprintf(`{"signature_size":%d}`, w.signatureSize)
 	if privacyWindowSeconds > 0 {
 		// With the largest epsilon, a mark is a few deviations of the noise.
-		options = fmt.Sprintf(`{"signature_size":%d,"privacy":{"clip_norm":1,"epsilon":1e6,"window_s":%d}}`, w.signatureSize, privacyWindowSeconds)
+		options = fmt.Sprintf(`{"signature_size":%d,"privacy":{"clip_norm":1,"epsilon":1e6,"window_s":%d}}`,
+			w.signatureSize, privacyWindowSeconds)
 	}
 	metadata := fmt.Sprintf(`"__metadata__":{%q:%q},`, api.MetadataTaskOptions, options)
 	return requestBody{encodeHeader(metadata + formatTensorEntry(weightsTensor, 0, len(w.zeroWeights))), w.zeroWeights}

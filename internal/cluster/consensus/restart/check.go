@@ -64,7 +64,8 @@ func (c *Check) HasAnswer(nodeID uint64) bool { return c.answers[nodeID].PollRep
 // IsBelowFloor reports whether this node must refuse to support a log that ends at last.
 func (c *Check) IsBelowFloor(last *wire.Position) bool { return last.IsBehind(c.floor) }
 
-// DescribeLog returns what this node reports of a log that ends at last. An admitted disk with lost commits reports its floor, and then counts again.
+// DescribeLog returns what this node reports of a log that ends at last.
+// An admitted disk with lost commits reports its floor, and then counts again.
 func (c Check) DescribeLog(last *wire.Position) (_ *wire.Position, hasLostCommits bool) {
 	if c.HasLostCommits && last.IsBehind(c.floor) {
 		last = c.floor

@@ -35,7 +35,8 @@ func TestOpenReportsFailureToOpenAnyFile(t *testing.T) {
 				}
 				s, contents := openStore(t, clone)
 				s.Close()
-				require.True(t, contents.Fences[1].GetNumber() == startCount, "the fence is %v after a failure of call %d, expected %d", contents.Fences[1], failureIndex, startCount)
+				require.True(t, contents.Fences[1].GetNumber() == startCount,
+					"the fence is %v after a failure of call %d, expected %d", contents.Fences[1], failureIndex, startCount)
 			}
 		}
 	})

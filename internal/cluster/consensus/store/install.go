@@ -113,7 +113,9 @@ func (s *Store) Install(staging *Staging, message *raftpb.Message, applied *wire
 
 // writeSnapshotRecords calls set, in key order, with the records of a replica
 // whose log is empty and whose state is at applied.
-func writeSnapshotRecords(set func(key, value []byte) error, hardState *raftpb.HardState, applied *wire.Applied, membership *wire.Membership) error {
+func writeSnapshotRecords(
+	set func(key, value []byte) error, hardState *raftpb.HardState, applied *wire.Applied, membership *wire.Membership,
+) error {
 	records := []struct {
 		key   string
 		value proto.Message

@@ -40,7 +40,8 @@ func TestInstallReturnsAfterAnyDiskError(t *testing.T) {
 		remainingCount.Store(failingIndex)
 		err := installEmptyState(target, staging, contents)
 		isInstalled = remainingCount.Swap(0) > 0
-		require.True(t, err == nil || errors.Is(err, syscall.ENOSPC), "Install returned the error %v after a failure of operation %d", err, failingIndex)
+		require.True(t, err == nil || errors.Is(err, syscall.ENOSPC),
+			"Install returned the error %v after a failure of operation %d", err, failingIndex)
 		target.Close()
 	}
 }
@@ -110,7 +111,8 @@ func visitTableOffsets(t *testing.T, logsIngestion bool, visit func(disk *vfs.Me
 	for _, image := range listInstallImages(t, logsIngestion) {
 		for _, name := range require.Value(image.List(testDirectory)) {
 			path := image.PathJoin(testDirectory, name)
-			for offset := int64(0); strings.HasSuffix(name, ".sst") && offset < require.Value(image.Stat(path)).Size(); offset += offsetStride {
+			for offset := int64(0); strings.HasSuffix(name, ".sst") &&
+				offset < require.Value(image.Stat(path)).Size(); offset += offsetStride {
 				visit(image.CrashClone(vfs.CrashCloneCfg{}), path, offset)
 				visitCount++
 			}

@@ -16,7 +16,8 @@ func TestTornWriteInRecycledWALIsNoBadChecksum(t *testing.T) {
 			require.True(t, !file.hasBadChecksum(data[:offset]), "%s truncated at offset %d has a bad checksum", file.name, offset)
 			// Release 0.3.0 reuses WAL files, so an unwritten sector keeps the data of an earlier record.
 			torn := slices.Concat(data[:offset], bytes.Repeat([]byte("earlier record"), sectorBytes))
-			require.True(xfail.Mark(t), !file.hasBadChecksum(torn), "%s with an unwritten sector at offset %d has a bad checksum", file.name, offset)
+			require.True(xfail.Mark(t), !file.hasBadChecksum(torn),
+				"%s with an unwritten sector at offset %d has a bad checksum", file.name, offset)
 		}
 	}
 }

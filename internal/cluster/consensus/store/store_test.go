@@ -162,7 +162,8 @@ func TestTornTailIsNotDamageButEarlierBadChecksumIs(t *testing.T) {
 		names, err := crashed.List(testDirectory)
 		require.NoError(t, err)
 		for _, name := range names {
-			if data, _ := crashed.UnsafeGetFileDataBuffer(crashed.PathJoin(testDirectory, name)); strings.HasSuffix(name, ".log") && len(data) > offsetFromEnd {
+			if data, _ := crashed.UnsafeGetFileDataBuffer(crashed.PathJoin(testDirectory,
+				name)); strings.HasSuffix(name, ".log") && len(data) > offsetFromEnd {
 				data[len(data)-offsetFromEnd] ^= 1
 			}
 		}
@@ -290,7 +291,8 @@ func TestInstallReplacesStateAndLog(t *testing.T) {
 	defer restarted.Close()
 	received, err := restarted.NewSnapshot()
 	require.NoError(t, err)
-	actual := fmt.Sprint(listPairs(t, received, nil, nil), contents.Applied.StateHash, restarted.GetLastPosition().Index, contents.Fences[7].GetNumber())
+	actual := fmt.Sprint(listPairs(t, received, nil, nil), contents.Applied.StateHash,
+		restarted.GetLastPosition().Index, contents.Fences[7].GetNumber())
 	if expected := fmt.Sprint(listPairs(t, sent, nil, nil), applied.StateHash, 5, 3); actual != expected {
 		t.Fatalf("pairs, hash, last index and fence are %s, expected %s", actual, expected)
 	}

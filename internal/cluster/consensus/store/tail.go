@@ -56,7 +56,8 @@ func verifyLogFiles(fileSystem vfs.FS, directory string) (hasBadChecksum bool, e
 	if !hasBadChecksum {
 		return slices.Contains(names, badChecksumFileName), nil
 	}
-	if err := syncAndClose(fileSystem.Create(fileSystem.PathJoin(directory, badChecksumFileName), vfs.WriteCategoryUnspecified)); err != nil {
+	if err := syncAndClose(fileSystem.Create(fileSystem.PathJoin(directory, badChecksumFileName),
+		vfs.WriteCategoryUnspecified)); err != nil {
 		return false, err
 	}
 	return true, vfsutil.SyncDirectory(fileSystem, directory)

@@ -74,7 +74,9 @@ func TestTwoPowerLossesAreNotDamage(t *testing.T) {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			imagesMutex.Lock()
 			defer imagesMutex.Unlock()
-			images[fmt.Sprint(len(images), " to ", operation.Path)] = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+			images[fmt.Sprint(len(images), " to ", operation.Path)] = disk.CrashClone(vfs.CrashCloneCfg{
+				UnsyncedDataPercent: 50 * random.IntN(3), RNG: random,
+			})
 		}
 		return nil
 	})))

@@ -149,7 +149,8 @@ func (n *Network) isBlocked(l link) bool {
 
 // drawDelay requires mutex.
 func (n *Network) drawDelay(l link) time.Duration {
-	return n.linkDelays[l] + n.hostDelays[l.from] + n.hostDelays[l.to] + n.minDelay + time.Duration(n.random.Int64N(int64(n.maxDelay-n.minDelay)+1))
+	return n.linkDelays[l] + n.hostDelays[l.from] + n.hostDelays[l.to] + n.minDelay +
+		time.Duration(n.random.Int64N(int64(n.maxDelay-n.minDelay)+1))
 }
 
 type host struct {

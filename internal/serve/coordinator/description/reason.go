@@ -71,7 +71,9 @@ func (e eventEvidence) describeSeparationTests(eventType api.EventType) string {
 		// The first two apply to an established group. A new group had to pass the tests of a split.
 		for _, t := range []test{
 			{"separation", e.Separation, 3.4 * math.Sqrt(e.Dependence), false}, {"evidence", *e.Strength, 13, false}, separation, strength,
-			{"valley ratio", e.ValleyRatio, 1, true}, {"selection ratio", e.SelectionRatio, 0.85, false}, {"effect size", e.EffectSize, 0.25, false},
+			{"valley ratio", e.ValleyRatio, 1, true}, {"selection ratio", e.SelectionRatio, 0.85, false}, {
+				"effect size", e.EffectSize, 0.25, false,
+			},
 		} {
 			if (t.value >= t.threshold) == t.isUpperLimit {
 				return describeTest(t)

@@ -63,7 +63,9 @@ func New() *Cluster {
 	// A FlushReply is a subset of a Status.
 	for _, pattern := range []string{"GET /v1/status", "POST /v1/flush"} {
 		c.addRoute(pattern, func(*http.Request, []byte, http.Header) (any, error) {
-			return api.Status{Version: c.state.Version, AppliedUpdateCount: c.state.AppliedCount, ClientCount: uint64(len(c.state.Uploads))}, nil
+			return api.Status{
+				Version: c.state.Version, AppliedUpdateCount: c.state.AppliedCount, ClientCount: uint64(len(c.state.Uploads)),
+			}, nil
 		})
 	}
 	return c

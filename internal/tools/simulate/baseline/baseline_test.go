@@ -57,7 +57,9 @@ func measureNegationRegrets(t *testing.T, seed uint64) (unchecked, checked float
 	for index := 0; index < len(w.Clients); index += 7 {
 		w.Clients[index].Behavior = workload.SignFlip
 	}
-	e := Experiment{Population: require.Value(simulate.NewPopulation(t.Context(), w)), Config: grouping.DefaultConfig(), OnStart: func(string) {}}
+	e := Experiment{
+		Population: require.Value(simulate.NewPopulation(t.Context(), w)), Config: grouping.DefaultConfig(), OnStart: func(string) {},
+	}
 	measureLoss := func(sketchDelta func([]float32) []float32, excludeFaulty bool) float64 {
 		backend := inprocess.New(inprocess.Options{
 			Config: e.Config, InitialParameters: w.InitialParameters, Layout: engine.GetLayout(e.Population.Task),
@@ -75,7 +77,8 @@ func TestAlignmentCheckRemovesMostRegretOfNegatedDeltas(t *testing.T) {
 	for seed := range uint64(3) {
 		unchecked, checked := measureNegationRegrets(t, seed+1)
 		if !(unchecked > 0 && checked < 2*unchecked/3) {
-			t.Errorf("the regret of workload %d is %g with the alignment check and %g without; expected less than two thirds", seed+1, checked, unchecked)
+			t.Errorf("the regret of workload %d is %g with the alignment check and %g without; expected less than two thirds",
+				seed+1, checked, unchecked)
 		}
 		uncheckedRegret, checkedRegret = uncheckedRegret+unchecked, checkedRegret+checked
 	}
@@ -87,7 +90,9 @@ func TestAlignmentCheckRemovesMostRegretOfNegatedDeltas(t *testing.T) {
 func TestFedBuffDiscountsByBuffersSinceTheBaseModel(t *testing.T) {
 	backend := newFedBuff([]float32{0}, 0.5)
 	for order := range 2*fedBuffBufferSize + 1 {
-		_ = backend.Upload(t.Context(), simulate.Upload{Order: order, Delta: []float32{1}, Assignment: simulate.Assignment{Ticket: uint64(0)}})
+		_ = backend.Upload(t.Context(), simulate.Upload{
+			Order: order, Delta: []float32{1}, Assignment: simulate.Assignment{Ticket: uint64(0)},
+		})
 	}
 	_ = backend.Flush(t.Context(), 0)
 	assignment, _ := backend.CheckIn(t.Context(), simulate.CheckIn{})

@@ -24,8 +24,10 @@ func (e Experiment) listCandidates() []candidate {
 		{"IFCA", "equal initial models", func() simulate.Backend { return e.newIFCA(communityCount, false) }},
 		{"IFCA", "initial choice by local models", func() simulate.Backend { return e.newIFCA(communityCount, true) }},
 		{"RPCL", "as published", func() simulate.Backend { return e.newCompetition(e.Config.InitialSeeds, 1, rpcl{weighsWins: true}) }},
-		{"RPCL", "small seeds, no win weights", func() simulate.Backend { return e.newCompetition(e.Config.InitialSeeds, smallSeedScale, rpcl{}) }},
-		{"AFCL", "rate 0.001, as published", func() simulate.Backend { return e.newCompetition(2*communityCount, 1, cooperation{rate: 0.001}) }},
+		{"RPCL", "small seeds, no win weights",
+			func() simulate.Backend { return e.newCompetition(e.Config.InitialSeeds, smallSeedScale, rpcl{}) }},
+		{"AFCL", "rate 0.001, as published",
+			func() simulate.Backend { return e.newCompetition(2*communityCount, 1, cooperation{rate: 0.001}) }},
 		{"AFCL", "rate 0.0001", func() simulate.Backend { return e.newCompetition(2*communityCount, 1, cooperation{rate: 0.0001}) }},
 	}
 }

@@ -11,7 +11,9 @@ import (
 func TestFedAdamTakesBiasCorrectedSteps(t *testing.T) {
 	backend := newFedAdam([]float32{0}, 0.5, 1)
 	for order, delta := range []float32{1, -3} {
-		require.NoError(t, backend.Upload(t.Context(), simulate.Upload{Order: order, Delta: []float32{delta}, Assignment: simulate.Assignment{Ticket: uint64(order)}}))
+		require.NoError(t, backend.Upload(t.Context(), simulate.Upload{
+			Order: order, Delta: []float32{delta}, Assignment: simulate.Assignment{Ticket: uint64(order)},
+		}))
 	}
 	require.NoError(t, backend.Flush(t.Context(), 0))
 	actual := require.Value(backend.CheckIn(t.Context(), simulate.CheckIn{})).Parameters[0]

@@ -26,7 +26,9 @@ func newBufferedBackend(initial []float32, bufferSize uint64, applyStep func(mea
 }
 
 func newFedBuff(initial []float32, serverRate float32) *fedBuff {
-	return newBufferedBackend(initial, fedBuffBufferSize, func(meanDelta, parameters []float32) { tensor.Axpy(serverRate, meanDelta, parameters) })
+	return newBufferedBackend(initial, fedBuffBufferSize, func(meanDelta, parameters []float32) {
+		tensor.Axpy(serverRate, meanDelta, parameters)
+	})
 }
 
 func (f *fedBuff) getVersion() uint64 { return f.appliedCount / f.bufferSize }

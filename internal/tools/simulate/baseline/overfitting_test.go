@@ -17,7 +17,9 @@ func TestUncheckedGroupsDoNotOverfit(t *testing.T) {
 	w := require.Value(workload.Generate(m, 1))
 	e := Experiment{Population: require.Value(simulate.NewPopulation(t.Context(), w)), Config: grouping.DefaultConfig(), Seed: 1}
 	e.Config.InitialSeeds = 4
-	run := require.Value(simulate.Replay(t.Context(), e.Population, e.NewBackend(), simulate.ReplayOptions{EpochSeconds: 3600, UncheckedShare: 1, HasLossHistories: true}))
+	run := require.Value(simulate.Replay(t.Context(), e.Population, e.NewBackend(), simulate.ReplayOptions{
+		EpochSeconds: 3600, UncheckedShare: 1, HasLossHistories: true,
+	}))
 	excess := simulate.NewReport(w, run, nil).WorstExcess
 	require.True(t, excess < 0.15, "a community's loss was %.2f above the initial model's, expected at most 0.15", excess)
 }

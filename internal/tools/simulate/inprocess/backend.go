@@ -106,7 +106,9 @@ func (b *Backend) computeOutcome(checkIn simulate.CheckIn) grouping.Outcome {
 	case b.options.AssignGroup != nil:
 		// The group wins the signature too, since related groups are found by their centroids.
 		group := b.state.Pool.GetSeed(uint64(b.options.AssignGroup(checkIn) + 1))
-		return grouping.Outcome{Group: group.ID, Winner: group.ID, SquaredDistance: tensor.SquaredDistance(checkIn.Signature, group.GetCentroid())}
+		return grouping.Outcome{
+			Group: group.ID, Winner: group.ID, SquaredDistance: tensor.SquaredDistance(checkIn.Signature, group.GetCentroid()),
+		}
 	default:
 		return b.state.Pool.Compete(checkIn.Signature)
 	}

@@ -30,7 +30,8 @@ func TestCollinearCommunitiesAreSplit(t *testing.T) {
 			}
 			require.True(t, len(f.backend.state.Groups) == communityCount, "there are %d groups", len(f.backend.state.Groups))
 			for _, event := range f.backend.events[eventCount:] {
-				require.True(t, event.Child == 0 && event.Successor == 0, "the last 6 rounds have a %s of group %d", event.Type, event.Group)
+				require.True(t, event.Child == 0 && event.Successor == 0,
+					"the last 6 rounds have a %s of group %d", event.Type, event.Group)
 			}
 		})
 	}

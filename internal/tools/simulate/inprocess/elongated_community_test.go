@@ -36,5 +36,6 @@ func TestTailOfElongatedCommunityStaysOutOfAnUnrelatedDialect(t *testing.T) {
 	p.uploadRounds(slices.Concat(largest, elongated, language, sibling, dialect), 4)
 	group := p.backend.state.Pool.Compete(p.means[4]).Group
 	ownCount, foreignCount := countClients(dialect, group), countClients(slices.Concat(elongated, language), group)
-	require.True(t, 5*ownCount >= 4*len(dialect) && 4*foreignCount <= ownCount, "the dialect's group has %d of its %d clients, and %d others", ownCount, len(dialect), foreignCount)
+	require.True(t, 5*ownCount >= 4*len(dialect) && 4*foreignCount <= ownCount,
+		"the dialect's group has %d of its %d clients, and %d others", ownCount, len(dialect), foreignCount)
 }

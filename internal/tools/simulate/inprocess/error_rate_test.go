@@ -77,7 +77,9 @@ func trainLogisticRegression(t *testing.T, computeLoss func(labeledExamples, []f
 		trainingSets[client] = drawExamples(random, trueWeights, 100)
 		heldOutSet, signature := drawExamples(random, trueWeights, 2), slices.Clone(initialModel)
 		tensor.Axpy(-1, trainingSets[client].trainModel(initialModel, 1), signature)
-		checkIns[client] = simulate.CheckIn{Client: client, Signature: signature, Evaluate: func(model []float32) float32 { return computeLoss(heldOutSet, model) }}
+		checkIns[client] = simulate.CheckIn{
+			Client: client, Signature: signature, Evaluate: func(model []float32) float32 { return computeLoss(heldOutSet, model) },
+		}
 	}
 	testSet := drawExamples(random, trueWeights, 5000)
 	for round := range roundCount {
@@ -89,7 +91,9 @@ func trainLogisticRegression(t *testing.T, computeLoss func(labeledExamples, []f
 			}
 			delta := trainingSets[client].trainModel(base, 5)
 			tensor.Axpy(-1, base, delta)
-			upload := simulate.Upload{CheckIn: checkIns[client], Assignment: assignment, Order: round*clientCount + index, Delta: delta, ExampleCount: 100}
+			upload := simulate.Upload{
+				CheckIn: checkIns[client], Assignment: assignment, Order: round*clientCount + index, Delta: delta, ExampleCount: 100,
+			}
 			require.NoError(t, backend.Upload(t.Context(), upload))
 			if (index+1)%(clientCount/epochsPerRound) == 0 {
 				require.NoError(t, backend.Flush(t.Context(), 24*secondsPerHour/epochsPerRound))
@@ -105,12 +109,14 @@ func trainLogisticRegression(t *testing.T, computeLoss func(labeledExamples, []f
 
 func TestLogLossOfFewExamplesReleasesTrainedModel(t *testing.T) {
 	servedErrorRate, localErrorRate := trainLogisticRegression(t, labeledExamples.computeLogLoss)
-	require.True(t, servedErrorRate < localErrorRate, "the error rate is %.3f, expected less than the %.3f of local-only training", servedErrorRate, localErrorRate)
+	require.True(t, servedErrorRate < localErrorRate,
+		"the error rate is %.3f, expected less than the %.3f of local-only training", servedErrorRate, localErrorRate)
 }
 
 // Most reports are ties, so the trials stay inconclusive.
 func TestErrorRateOfFewExamplesReleasesNoHarmfulModel(t *testing.T) {
 	servedErrorRate, _ := trainLogisticRegression(t, labeledExamples.computeErrorRate)
 	initialErrorRate, _ := trainLogisticRegression(t, func(labeledExamples, []float32) float32 { return 1 })
-	require.True(t, servedErrorRate <= initialErrorRate, "the error rate is %.3f, expected at most the initial %.3f", servedErrorRate, initialErrorRate)
+	require.True(t, servedErrorRate <= initialErrorRate,
+		"the error rate is %.3f, expected at most the initial %.3f", servedErrorRate, initialErrorRate)
 }

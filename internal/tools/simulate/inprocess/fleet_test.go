@@ -48,10 +48,14 @@ type fleetDevice struct {
 
 func newFleet(t *testing.T) *fleet {
 	initialModel := make([]float32, fleetParameterCount)
-	layout := engine.Layout{ParameterCount: fleetParameterCount, SignatureSize: fleetParameterCount, Geometry: &tensor.Geometry{Length: fleetParameterCount}}
+	layout := engine.Layout{
+		ParameterCount: fleetParameterCount, SignatureSize: fleetParameterCount, Geometry: &tensor.Geometry{Length: fleetParameterCount},
+	}
 	random := rand.New(rand.NewPCG(1, 2))
 	layout.Geometry.AddTensor(0, []int{16, 16}, tensor.DrawNormal(random, fleetParameterCount, 1))
-	return &fleet{t: t, random: random, backend: New(Options{Config: grouping.DefaultConfig(), InitialParameters: initialModel, Layout: layout, Seed: 1})}
+	return &fleet{t: t, random: random, backend: New(Options{
+		Config: grouping.DefaultConfig(), InitialParameters: initialModel, Layout: layout, Seed: 1,
+	})}
 }
 
 func newDecidingFleet(t *testing.T) *fleet {
@@ -127,7 +131,9 @@ func (d *fleetDevice) deployModel(assignment simulate.Assignment) []float32 {
 		}
 	}
 	source, excess := api.SelectModel(losses, d.excess)
-	entries := map[api.ModelSource]string{api.SourceOffer: assignment.Entry, api.SourceHead: assignment.HeadEntry, api.SourceIncumbent: d.Incumbent}
+	entries := map[api.ModelSource]string{
+		api.SourceOffer: assignment.Entry, api.SourceHead: assignment.HeadEntry, api.SourceIncumbent: d.Incumbent,
+	}
 	d.incumbent, d.excess, d.Incumbent, d.Received = models[source], excess, entries[source], cmp.Or(assignment.Received, d.Received)
 	return d.incumbent
 }
@@ -210,5 +216,6 @@ func (f *fleet) measureError(community *fleetCommunity) float64 {
 
 func requireBetterThanLocalOnly(t require.TestingT, actualError float64) {
 	t.Helper()
-	require.True(t, actualError < localOnlyError, "the served model has the error %.2f, expected less than the %.2f of local-only training", actualError, localOnlyError)
+	require.True(t, actualError < localOnlyError,
+		"the served model has the error %.2f, expected less than the %.2f of local-only training", actualError, localOnlyError)
 }

@@ -6,9 +6,12 @@ import (
 	"testing"
 )
 
-// Devices of an unrelated community report in other hours than the community of 30. Either they get a group, or they are too few for a release.
+// Devices of an unrelated community report in other hours than the community of 30.
+// Either they get a group, or they are too few for a release.
 func TestForeignClientsDoNotDegradeModel(t *testing.T) {
-	for _, test := range []struct{ foreignCount, evaluatorCount, foreignEvaluatorCount int }{{7, 4, 7}, {7, 0, 0}, {5, 4, 5}, {5, 0, 0}, {4, 4, 4}, {4, 0, 0}} {
+	for _, test := range []struct{ foreignCount, evaluatorCount, foreignEvaluatorCount int }{
+		{7, 4, 7}, {7, 0, 0}, {5, 4, 5}, {5, 0, 0}, {4, 4, 4}, {4, 0, 0},
+	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			f := newFleet(t)
 			f.backend.options.SketchDelta = slices.Clone

@@ -50,5 +50,6 @@ func TestMinorityWithoutGroupInfluencesUncheckedModel(t *testing.T) {
 	f.runRounds(20, 24, majority, minority)
 	// A model at the mean of all 37 devices has 30/37 of formerError.
 	actualError := f.measureError(minority)
-	require.True(t, actualError < 0.9*formerError, "the minority's error is %.2f, expected less than 90%% of the %.2f before its updates", actualError, formerError)
+	require.True(t, actualError < 0.9*formerError,
+		"the minority's error is %.2f, expected less than 90%% of the %.2f before its updates", actualError, formerError)
 }

@@ -30,7 +30,8 @@ func TestDevicesKeepTheirModelWhateverIsOffered(t *testing.T) {
 			test.causeHarm(f, honest)
 
 			offerError := f.measureOfferError(honest)
-			require.True(t, offerError > formerError+minOfferErrorRise, "the offer has the error %.2f, expected a rise from %.2f", offerError, formerError)
+			require.True(t, offerError > formerError+minOfferErrorRise,
+				"the offer has the error %.2f, expected a rise from %.2f", offerError, formerError)
 			actualError := f.measureError(honest)
 			require.True(t, actualError < formerError+0.05, "the deployed error rose from %.2f to %.2f", formerError, actualError)
 		})
@@ -73,5 +74,7 @@ func moveToPausedGroup(f *fleet, honest *fleetCommunity) {
 	f.trainUntilGrouped(honest, other)
 	f.runRounds(3, 1, honest, other)
 	require.Value(f.backend.Operate(f.t.Context(), api.Operation{Type: api.EventPause}))
-	require.Value(f.backend.Operate(f.t.Context(), api.Operation{Type: api.EventRetire, Group: f.findGroup(honest), Successor: f.findGroup(other)}))
+	require.Value(f.backend.Operate(f.t.Context(), api.Operation{
+		Type: api.EventRetire, Group: f.findGroup(honest), Successor: f.findGroup(other),
+	}))
 }

@@ -57,7 +57,8 @@ func TestManyCommunitiesAreDiscovered(t *testing.T) {
 	}
 	clients, isRecovered := slices.Concat(communities...), false
 	p.random.Shuffle(len(clients), func(i, j int) { clients[i], clients[j] = clients[j], clients[i] })
-	for seconds := *zipfEpochSeconds; seconds <= *zipfLimitSeconds && (!isRecovered || seconds <= *zipfMinSeconds); seconds += *zipfEpochSeconds {
+	for seconds := *zipfEpochSeconds; seconds <= *zipfLimitSeconds &&
+		(!isRecovered || seconds <= *zipfMinSeconds); seconds += *zipfEpochSeconds {
 		senders := make([]int, rate**zipfEpochSeconds)
 		for index := range senders {
 			if senders[index] = clients[p.random.IntN(len(clients)/5)]; p.random.Float64() >= 0.7 {

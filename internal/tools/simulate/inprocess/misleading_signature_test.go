@@ -10,7 +10,9 @@ import (
 
 // A device with only a rare label has a signature unlike the others', although their model suits it.
 func TestUncheckedModelReachesOutlierThatItSuits(t *testing.T) {
-	for name, createFleet := range map[string]func(*testing.T) *fleet{"devices decide": newDecidingFleet, "devices deploy each offer": newFleet} {
+	for name, createFleet := range map[string]func(*testing.T) *fleet{
+		"devices decide": newDecidingFleet, "devices deploy each offer": newFleet,
+	} {
 		t.Run(name, func(t *testing.T) { runOutlier(t, createFleet(t)) })
 	}
 }
@@ -39,5 +41,6 @@ func TestCoveredNewcomersAreNotWorseOffThanWithInitialModel(t *testing.T) {
 	f.trainUntilGrouped(community)
 	f.runRounds(10, 1, community)
 	actualError := f.measureError(newcomers)
-	require.True(t, actualError < initialError+0.05, "the newcomers' model has the error %.2f, expected at most the initial model's %.2f", actualError, initialError)
+	require.True(t, actualError < initialError+0.05,
+		"the newcomers' model has the error %.2f, expected at most the initial model's %.2f", actualError, initialError)
 }

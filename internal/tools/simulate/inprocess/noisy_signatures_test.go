@@ -14,5 +14,6 @@ func TestNoisySignaturesDoNotHoldModelNearInitialOne(t *testing.T) {
 		device.Signature = f.drawPoint(device.Signature, 5)
 	}
 	f.runRounds(30, 24, community)
-	require.True(t, f.measureError(community) < 0.12, "the served model has the error %.2f, expected at most 0.12", f.measureError(community))
+	require.True(t, f.measureError(community) < 0.12,
+		"the served model has the error %.2f, expected at most 0.12", f.measureError(community))
 }

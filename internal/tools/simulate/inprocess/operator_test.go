@@ -28,7 +28,9 @@ func (p *population) listServedCommunities(communities [][]int) map[uint64][]int
 func (p *population) applyRandomOperation() {
 	groups := p.backend.state.Pool.ListGroups()
 	order := p.random.Perm(len(groups))
-	operation := api.Operation{Type: []api.EventType{api.EventMerge, api.EventSplit, api.EventRetire}[p.random.IntN(3)], Group: groups[order[0]].ID}
+	operation := api.Operation{
+		Type: []api.EventType{api.EventMerge, api.EventSplit, api.EventRetire}[p.random.IntN(3)], Group: groups[order[0]].ID,
+	}
 	if operation.Type == api.EventMerge {
 		operation.Successor = groups[order[1]].ID
 	}

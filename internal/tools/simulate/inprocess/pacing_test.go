@@ -74,7 +74,8 @@ func TestPacingRetiresNoGroupAndAdmitsANewCommunity(t *testing.T) {
 	f.backend.options.MaxUpdatesPerSecond = 0
 	late := f.addCommunity(f.drawPoint(nil, 1), 20, 20)
 	if f.runPacedRounds(96, 0.5, large, small, late); len(f.backend.state.Groups) != 3 || f.measureServedDistance(late) > 0.15 {
-		t.Errorf("there are %d groups, and the new community is at the distance %.3f", len(f.backend.state.Groups), f.measureServedDistance(late))
+		t.Errorf("there are %d groups, and the new community is at the distance %.3f",
+			len(f.backend.state.Groups), f.measureServedDistance(late))
 	}
 }
 

@@ -15,5 +15,6 @@ func TestPausedAbsentGroupDoesNotBlockSplits(t *testing.T) {
 	f.runRounds(16, 12, language)
 	dialect := f.addCommunity(f.drawPoint(language.optimum, 1), 30, 0)
 	f.runRounds(10, 12, language, dialect)
-	require.True(t, f.findGroup(dialect) != f.findGroup(language), "the dialect is in its language's group %d after 5 days", f.findGroup(language))
+	require.True(t, f.findGroup(dialect) != f.findGroup(language),
+		"the dialect is in its language's group %d after 5 days", f.findGroup(language))
 }

@@ -44,5 +44,6 @@ func TestFaintDialectIsSplitFromClientsWithManySparseFeatures(t *testing.T) {
 	p.uploadRounds(clients, 3)
 	pool := p.backend.state.Pool
 	groupCount, isSeparate := len(pool.ListGroups()), pool.Compete(p.means[0]).Group != pool.Compete(p.means[1]).Group
-	require.True(xfail.Mark(t), groupCount == 2 && isSeparate, "there are %d groups, expected one for the language and one for its dialect", groupCount)
+	require.True(xfail.Mark(t), groupCount == 2 && isSeparate,
+		"there are %d groups, expected one for the language and one for its dialect", groupCount)
 }

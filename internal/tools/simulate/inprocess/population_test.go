@@ -129,7 +129,8 @@ func (p *population) requireOwnGroups(communities ...[]int) {
 	for index, clients := range communities {
 		group, share := p.findMainGroup(clients)
 		if share < 0.9 || isTaken[group] {
-			p.t.Errorf("community %d has %.2f of its clients in group %d (shared: %t); expected 0.9 in its own", index, share, group, isTaken[group])
+			p.t.Errorf("community %d has %.2f of its clients in group %d (shared: %t); expected 0.9 in its own",
+				index, share, group, isTaken[group])
 		}
 		isTaken[group] = true
 	}

@@ -19,7 +19,9 @@ func TestMergedCommunityKeepsTrainedModelThroughOutageOrPause(t *testing.T) {
 				require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventPause}))
 				activeCommunities = []*fleetCommunity{successor, merged}
 			}
-			require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventMerge, Group: f.findGroup(merged), Successor: f.findGroup(successor)}))
+			require.Value(f.backend.Operate(t.Context(), api.Operation{
+				Type: api.EventMerge, Group: f.findGroup(merged), Successor: f.findGroup(successor),
+			}))
 			f.runRounds(6, 24, activeCommunities...)
 			requireBetterThanLocalOnly(t, f.measureError(merged))
 			// The default retire_after_s is 7 days.

@@ -91,7 +91,8 @@ func TestTopicsAndSparseFeaturesAddFewGroups(t *testing.T) {
 		}
 		for range 8 {
 			feature, width := random.IntN(featureCount), size/100
-			tensor.Axpy(float32(math.Sqrt(squaredShift/8/float64(width))), directions[feature*width:][:width], signature[feature*(size-width)/featureCount:][:width])
+			tensor.Axpy(float32(math.Sqrt(squaredShift/8/float64(width))),
+				directions[feature*width:][:width], signature[feature*(size-width)/featureCount:][:width])
 		}
 	}
 	var communities [][]int
@@ -107,7 +108,8 @@ func TestTopicsAndSparseFeaturesAddFewGroups(t *testing.T) {
 	for index, clients := range communities {
 		group, share := p.findMainGroup(clients[:min(len(clients), 500)])
 		if share < 0.8 || isTaken[group] {
-			t.Errorf("community %d has %.2f of its clients in group %d (shared: %t); expected 0.8 in its own", index, share, group, isTaken[group])
+			t.Errorf("community %d has %.2f of its clients in group %d (shared: %t); expected 0.8 in its own",
+				index, share, group, isTaken[group])
 		}
 		isTaken[group] = true
 	}

@@ -36,8 +36,10 @@ func TestOnlyTheDialectIsSplitFromClientsWithManySparseFeatures(t *testing.T) {
 		p.uploadUpdates(clients, len(clients), 300)
 		p.uploadRounds(clients, 3)
 		pool := p.backend.state.Pool
-		require.True(t, len(pool.ListGroups()) == 2, "a language and its dialect at %v tokens have %d groups", shiftMultiple, len(pool.ListGroups()))
-		require.True(t, pool.Compete(p.means[0]).Group != pool.Compete(p.means[1]).Group, "the dialect at %v tokens has no group", shiftMultiple)
+		require.True(t, len(pool.ListGroups()) == 2,
+			"a language and its dialect at %v tokens have %d groups", shiftMultiple, len(pool.ListGroups()))
+		require.True(t, pool.Compete(p.means[0]).Group != pool.Compete(p.means[1]).Group,
+			"the dialect at %v tokens has no group", shiftMultiple)
 	}
 }
 

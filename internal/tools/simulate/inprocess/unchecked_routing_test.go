@@ -14,7 +14,8 @@ func TestUncheckedModelIsNotServedToUnrelatedClients(t *testing.T) {
 	f.runRounds(10, 1, community)
 	requireBetterThanLocalOnly(t, f.measureError(community))
 	actualError := f.measureError(unrelated)
-	require.True(t, actualError < initialError+0.05, "unrelated clients get a model with the error %.2f, expected at most the initial model's %.2f", actualError, initialError)
+	require.True(t, actualError < initialError+0.05,
+		"unrelated clients get a model with the error %.2f, expected at most the initial model's %.2f", actualError, initialError)
 }
 
 func TestClientsOfRetiredUncheckedGroupGetNoHarmfulModel(t *testing.T) {
@@ -26,5 +27,6 @@ func TestClientsOfRetiredUncheckedGroupGetNoHarmfulModel(t *testing.T) {
 	requireBetterThanLocalOnly(t, f.measureError(absent))
 	f.trainUntilGrouped(successor)
 	actualError := f.measureError(absent)
-	require.True(t, actualError < initialError+0.05, "returning clients get a model with the error %.2f, expected at most the initial model's %.2f", actualError, initialError)
+	require.True(t, actualError < initialError+0.05,
+		"returning clients get a model with the error %.2f, expected at most the initial model's %.2f", actualError, initialError)
 }

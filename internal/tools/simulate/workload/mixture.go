@@ -169,7 +169,8 @@ func (m Mixture) createClients(w *Workload, activities []activity, random *rand.
 		phases[community] = append(phases[community], &client.Phases[0])
 		// Drift stays among regular communities, so that it does not blur when the others are active.
 		destination := memberships[random.IntN(len(memberships))]
-		if random.Float64() < m.DriftShare && destination != community && activities[community] == activityRegular && activities[destination] == activityRegular {
+		if random.Float64() < m.DriftShare && destination != community &&
+			activities[community] == activityRegular && activities[destination] == activityRegular {
 			client.Phases = append(client.Phases, Phase{StartSeconds: (0.25 + 0.5*random.Float64()) * m.DurationHours * secondsPerHour})
 			phases[destination] = append(phases[destination], &client.Phases[1])
 		}

@@ -18,7 +18,8 @@ func TestDeriveReachesTheDivergence(t *testing.T) {
 	source := newLanguage(128, random)
 	for _, shape := range Shapes {
 		for _, expected := range []float64{0, 0.05, 0.3} {
-			if actual := source.deriveLanguage(shape, expected, random).computeDivergence(source); math.Abs(actual-expected) > 0.1*expected+1e-9 {
+			if actual := source.deriveLanguage(shape, expected,
+				random).computeDivergence(source); math.Abs(actual-expected) > 0.1*expected+1e-9 {
 				t.Errorf("shape %s: divergence is %g, expected %g", shape, actual, expected)
 			}
 		}
@@ -41,7 +42,8 @@ func TestGenerateFollowsTheMixture(t *testing.T) {
 			t.Fatalf("client %s drifts to its own community", client.ID)
 		}
 	}
-	if len(w.Clients) != 1000 || len(sizes) != 8 || sizes["dialect-07-of-01"] != m.MinCommunitySize || sizes["community-00"] < 3*sizes["community-05"] {
+	if len(w.Clients) != 1000 || len(sizes) != 8 || sizes["dialect-07-of-01"] != m.MinCommunitySize ||
+		sizes["community-00"] < 3*sizes["community-05"] {
 		t.Errorf("community sizes are %v", sizes)
 	}
 	if faultyCount < 70 || faultyCount > 130 || driftCount < 120 || driftCount > 200 {
@@ -92,7 +94,9 @@ func TestGenerateTraceFollowsTheActivities(t *testing.T) {
 			dropOutCount++
 			continue
 		}
-		if isValid := []bool{staleHours <= 6, staleHours >= 3, hours >= 28.8, hours < 25.2 || hours >= 50.4, hours < 18}; !isValid[memberships[row.Client]] {
+		if isValid := []bool{
+			staleHours <= 6, staleHours >= 3, hours >= 28.8, hours < 25.2 || hours >= 50.4, hours < 18,
+		}; !isValid[memberships[row.Client]] {
 			t.Fatalf("community %d fetches at %g h and uploads %g h later", memberships[row.Client], hours, staleHours)
 		}
 	}
@@ -101,7 +105,8 @@ func TestGenerateTraceFollowsTheActivities(t *testing.T) {
 	for _, count := range counts[800:] {
 		busyCount += count
 	}
-	if busyShare, dropOutShare := float64(busyCount)/60_000, float64(dropOutCount)/60_000; math.Abs(busyShare-0.7) > 0.05 || math.Abs(dropOutShare-0.08) > 0.01 {
+	if busyShare, dropOutShare := float64(busyCount)/60_000, float64(dropOutCount)/60_000; math.Abs(busyShare-0.7) > 0.05 ||
+		math.Abs(dropOutShare-0.08) > 0.01 {
 		t.Errorf("the busiest fifth sends %g of the check-ins and %g drop out, expected 0.7 and 0.08", busyShare, dropOutShare)
 	}
 }

@@ -93,7 +93,8 @@ func TestReadNamesTheCauseOfAnError(t *testing.T) {
 	} {
 		files := maps.Clone(sampleFiles)
 		files[c.file] = strings.ReplaceAll(files[c.file], c.old, c.replacement)
-		if _, err := Read(writeFiles(t, files), 1); err == nil || !strings.Contains(err.Error(), c.expected) || !strings.Contains(err.Error(), c.file) {
+		if _, err := Read(writeFiles(t, files), 1); err == nil ||
+			!strings.Contains(err.Error(), c.expected) || !strings.Contains(err.Error(), c.file) {
 			t.Errorf("error is %v, expected %s and %q", err, c.file, c.expected)
 		}
 	}

@@ -123,7 +123,9 @@ func (t Traffic) generateTrace(memberships []int, activities []activity, seed ui
 		if !kind.isActive(timeShare) || !t.isNight(memberships[client], timeShare*t.DurationHours) {
 			continue
 		}
-		checkIn := CheckIn{Client: client, FetchSeconds: timeShare * t.DurationHours * secondsPerHour, IsDropOut: random.Float64() < t.DropOutShare}
+		checkIn := CheckIn{
+			Client: client, FetchSeconds: timeShare * t.DurationHours * secondsPerHour, IsDropOut: random.Float64() < t.DropOutShare,
+		}
 		if !checkIn.IsDropOut {
 			checkIn.UploadSeconds = checkIn.FetchSeconds + t.sampleStaleness(kind, random)
 		}
