@@ -3,7 +3,8 @@
 acfl.torch adapts a PyTorch module, and acfl.flower adapts a Flower NumPyClient.
 """
 
-from acfl._client import Assignment, Client, Model, Receipt
+from acfl._assignment import Assignment, Model
+from acfl._client import Client
 from acfl._cluster import Cluster
 from acfl._deployment import Deployment, load_deployment
 from acfl._encoding import Encoding, Parameters
@@ -11,6 +12,7 @@ from acfl._errors import AcflError, RefusedError, UnavailableError
 from acfl._fine_tuning import PersonalModel, fine_tune
 from acfl._graph import Graph, GraphLearner
 from acfl._learner import Learner
+from acfl._outbox import Receipt
 from acfl._pacing import Answer
 from acfl._published import SelectedModel, load_selected_model, select_model
 from acfl._report import Metrics

@@ -1,14 +1,13 @@
-"""The client protocol: check-ins, the outbox and the version floor."""
+"""The client protocol: check-ins, uploads and the version floor."""
 
-import hashlib
 import logging
 import math
 import os
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field, fields, replace
-from functools import cached_property, partial
+from dataclasses import replace
+from functools import partial
 from itertools import count
 from typing import TypeVar, get_args
 from urllib.parse import quote
@@ -16,6 +15,7 @@ from urllib.parse import quote
 import httpx
 import numpy as np
 
+from acfl._assignment import Assignment, Model
 from acfl._cache import CACHE_NAMES, Cache
 from acfl._cluster import Cluster
 from acfl._deployment import Deployment, copy_deployment, read_deployment, write_deployment
@@ -23,23 +23,19 @@ from acfl._encoding import Encoding, Parameters, encode_signature
 from acfl._errors import AcflError, RefusedError, UnavailableError
 from acfl._evaluation import EvaluateFunction, EvaluationRequest, compute_loss
 from acfl._models import ModelReader, parse_model_paths
+from acfl._outbox import OUTBOX_KEYS, Outbox, Receipt
 from acfl._pacing import Answer, Schedule, build_attribute_header, format_client_path, parse_token
 from acfl._parameters import copy_parameters
-from acfl._refusals import OUTBOX_PRESERVING_CODES
-from acfl._resumable import UploadProgress
 from acfl._safetensors import decode_tensors, encode_tensors
 from acfl._signature import Reference, Signature
 from acfl._state import State
-from acfl._task import Task
 
 _Self = TypeVar("_Self", bound="Client")
 _ModelType = TypeVar("_ModelType", bound="Model")
 _logger = logging.getLogger("acfl")
 
-_OUTBOX_KEYS = ("outbox.sequence", "outbox.ticket", "outbox.example_count", "outbox.body")
 _HINT_KEYS = ("ask_after", "refreshed_at", "initial_loss")
-_TASK_KEYS = (*_OUTBOX_KEYS, *_HINT_KEYS, "min_version", "received", "local_tensors")
-_MAX_RENUMBERING_COUNT = 3
+_TASK_KEYS = (*OUTBOX_KEYS, *_HINT_KEYS, "min_version", "received", "local_tensors")
 # The number of check-ins of one call that accept a training URL.
 _MAX_OFFER_COUNT = 2
 _MAX_ENTRY_BYTES = 64
@@ -48,68 +44,6 @@ _MAX_RECEIVED_BYTES = 1024
 
 class _TrainingModelExpiredError(Exception):
     """The URL of the training model expired during the download of the served model."""
-
-
-@dataclass(frozen=True)
-class Model:
-    """A group's model. The caller owns parameters, and may train them in place."""
-
-    group: int
-    version: int
-    etag: str
-    parameters: Parameters = field(repr=False)
-
-
-@dataclass(frozen=True)
-class Assignment(Model):
-    """The reply to a check-in. parameters is the served model; see apply_device_rule.
-
-    Attributes:
-        entry: The cluster's name of the served model, or "" if it gave none.
-        ticket: None if the check-in had no signature, or the client is not eligible.
-        deferral: The reason for which the client should not train now, or None.
-        next_upload_seconds: With a deferral, the time until the client's next round.
-        skips_local: The round is not sampled for the local baseline, so it needs no local_loss.
-        served_loss: The served model's held-out loss, or None if the check-in did not measure it.
-    """
-
-    entry: str
-    ticket: str | None = field(repr=False)
-    signature: Signature | None = field(repr=False)
-    last_sequence: int
-    deferral: str | None
-    next_upload_seconds: int
-    skips_local: bool
-    task: Task = field(repr=False)
-    _base_parameters: Parameters = field(repr=False)
-    _training_path: str | None = field(repr=False)
-    _evaluation_request: EvaluationRequest | None = field(repr=False)
-    _head_path: str | None = field(repr=False)
-    _head_entry: str = field(repr=False)
-    _is_incumbent_withdrawn: bool = field(repr=False)
-    _is_deciding: bool = field(repr=False)
-    _metrics_ticket: str = field(repr=False)
-    served_loss: float | None = None
-    _evaluate: EvaluateFunction | None = field(default=None, repr=False)
-
-    @cached_property
-    def training_parameters(self) -> Parameters:
-        """The model to train from, which the caller owns. upload subtracts its initial values.
-
-        With evaluate or is_deciding it can be an unchecked candidate, so never deploy it.
-        """
-        return copy_parameters(self._base_parameters)
-
-
-@dataclass(frozen=True)
-class Receipt:
-    """The acknowledgment that an update is durable and is applied exactly once."""
-
-    sequence: int
-    group: int
-    epoch: int
-    index: int
-    duplicate: bool
 
 
 class Client:
@@ -162,6 +96,7 @@ class Client:
         self._state = State(
             state_file, 16384 if task.select_default_encoding() == "packed" else 4096
         )
+        self._outbox = Outbox(self._state, cluster.connection, self._path)
         self._schedule = Schedule(self._state, clock)
         self._cache = Cache(self._state, task.task_id)
         self._download_cache = None if state_file is None else self._cache
@@ -253,43 +188,13 @@ class Client:
             signature = np.array(signature, dtype=np.float32)
             body = encode_tensors(encode_signature(signature, self._upload_encoding))
 
-        def parse_assignment(reply: httpx.Response) -> Assignment:
-            model, answer = self._parse_model(reply), Answer.from_reply(reply)
-            base, training_path = model.parameters, None
-            if paths := parse_model_paths(reply, "Acfl-Training-Url", 1):
-                try:
-                    base, training_path = self._model_reader.download_parameters(paths[0]), paths[0]
-                except RefusedError as refusal:
-                    if refusal.code != "model_not_found" or not offers.keys() & headers:
-                        raise
-                    self._last_model = model
-                    raise _TrainingModelExpiredError from refusal
-            return Assignment(
-                **vars(model),
-                entry=parse_token(reply, "Acfl-Entry", _MAX_ENTRY_BYTES),
-                ticket=reply.headers.get("Acfl-Ticket") or None,
-                signature=signature,
-                last_sequence=int(reply.headers["Acfl-Last-Sequence"]),
-                deferral=answer.deferral,
-                next_upload_seconds=answer.next_upload_seconds,
-                skips_local=reply.headers.get("Acfl-Skip-Local") == "1",
-                task=self.cluster.get_task(int(reply.headers["Acfl-Settings-Version"])),
-                _base_parameters=base,
-                _training_path=training_path,
-                _evaluation_request=EvaluationRequest.from_reply(reply),
-                _head_path=next(iter(parse_model_paths(reply, "Acfl-Head-Url", 1)), None),
-                _head_entry=parse_token(reply, "Acfl-Head-Entry", _MAX_ENTRY_BYTES),
-                _is_incumbent_withdrawn=reply.headers.get("Acfl-Withdrawn") == "1",
-                _is_deciding=is_deciding,
-                _metrics_ticket=answer._metrics_ticket,
-            )
-
         # After an expired training URL the next check-in names the served model in Acfl-Have, so it
         # is fast unless that model was replaced too. A check-in without an offer has no such URL.
         offers = {"Acfl-Decide": "1"} if is_deciding else {}
         if evaluate is not None:
             offers["Acfl-Evaluate"] = "1"
         headers |= offers
+        parse_assignment = partial(self._parse_assignment, signature, is_deciding)
         for index in count():
             if index == _MAX_OFFER_COUNT:
                 headers = {key: value for key, value in headers.items() if key not in offers}
@@ -358,14 +263,9 @@ class Client:
             {"served_loss": served_loss, "local_loss": local_loss},
             self._upload_encoding,
         )
-        # The cluster's last_sequence restores the counter of a client that lost its state.
-        sequence = max(self._state.get_value("last_sequence", 0), assignment.last_sequence) + 1
-        update = (sequence, assignment.ticket, int(example_count), body)
-        self._state.set_values(
-            {**dict(zip(_OUTBOX_KEYS, update, strict=True)), "last_sequence": sequence}
+        receipt, is_evaluation_requested = self._outbox.upload_update(
+            assignment.last_sequence, assignment.ticket, int(example_count), body
         )
-        self._state.reserve_space(len(body))
-        receipt, is_evaluation_requested = self._send_outbox(*update, is_resumed=False)
         if is_evaluation_requested and assignment._evaluate is not None:
             try:
                 self.check_in(
@@ -378,13 +278,11 @@ class Client:
 
     def has_pending_upload(self) -> bool:
         """Report whether the outbox holds an update that is neither acknowledged nor refused."""
-        return self._state.get_value("outbox.sequence") is not None
+        return self._outbox.has_update()
 
     def resume_upload(self) -> Receipt | None:
         """Resend the update in the outbox unchanged. Return None if the outbox is empty."""
-        if not self.has_pending_upload():
-            return None
-        return self._send_outbox(*(self._state.get_value(key) for key in _OUTBOX_KEYS))[0]
+        return self._outbox.resume_upload()
 
     def load_local_tensors(self) -> Parameters:
         """Return the tensors of the last save_local_tensors call for this task."""
@@ -505,6 +403,43 @@ class Client:
         self._last_model = model
         return replace(model, parameters=copy_parameters(model.parameters))
 
+    def _parse_assignment(
+        self, signature: Signature | None, is_deciding: bool, reply: httpx.Response
+    ) -> Assignment:
+        model, answer = self._parse_model(reply), Answer.from_reply(reply)
+        base, training_path = model.parameters, None
+        if paths := parse_model_paths(reply, "Acfl-Training-Url", 1):
+            try:
+                base, training_path = self._model_reader.download_parameters(paths[0]), paths[0]
+            except RefusedError as refusal:
+                has_offer = (
+                    "Acfl-Decide" in reply.request.headers
+                    or "Acfl-Evaluate" in reply.request.headers
+                )
+                if refusal.code != "model_not_found" or not has_offer:
+                    raise
+                self._last_model = model
+                raise _TrainingModelExpiredError from refusal
+        return Assignment(
+            **vars(model),
+            entry=parse_token(reply, "Acfl-Entry", _MAX_ENTRY_BYTES),
+            ticket=reply.headers.get("Acfl-Ticket") or None,
+            signature=signature,
+            last_sequence=int(reply.headers["Acfl-Last-Sequence"]),
+            deferral=answer.deferral,
+            next_upload_seconds=answer.next_upload_seconds,
+            skips_local=reply.headers.get("Acfl-Skip-Local") == "1",
+            task=self.cluster.get_task(int(reply.headers["Acfl-Settings-Version"])),
+            _base_parameters=base,
+            _training_path=training_path,
+            _evaluation_request=EvaluationRequest.from_reply(reply),
+            _head_path=next(iter(parse_model_paths(reply, "Acfl-Head-Url", 1)), None),
+            _head_entry=parse_token(reply, "Acfl-Head-Entry", _MAX_ENTRY_BYTES),
+            _is_incumbent_withdrawn=reply.headers.get("Acfl-Withdrawn") == "1",
+            _is_deciding=is_deciding,
+            _metrics_ticket=answer._metrics_ticket,
+        )
+
     def _parse_model(self, reply: httpx.Response) -> Model:
         self.cluster._verify_reply_task(reply)
         version = int(reply.headers["Acfl-Version"])
@@ -523,48 +458,9 @@ class Client:
             parameters = self._model_reader.read_parameters(reply)
         return Model(int(reply.headers["Acfl-Group"]), version, reply.headers["ETag"], parameters)
 
-    def _send_outbox(
-        self, sequence: int, ticket: str, example_count: int, body: bytes, is_resumed: bool = True
-    ) -> tuple[Receipt, bool]:
-        """Return the receipt, and whether the cluster asks for another evaluation."""
-        headers = {"Acfl-Ticket": ticket, "Acfl-Example-Count": str(example_count)}
-        digest = hashlib.sha256(body).hexdigest()
-        max_sequence = sequence + _MAX_RENUMBERING_COUNT
-        while True:
-            parse_receipt = partial(_parse_receipt, sequence)
-            try:
-                result = self.cluster.connection.send_request(
-                    "PUT",
-                    f"{self._path}/updates/{sequence}?sha256={digest}",
-                    parse_receipt,
-                    headers,
-                    body,
-                    upload=UploadProgress(len(body), is_resumed),
-                )
-            except RefusedError as refusal:
-                # A conflict proves that another body, such as an earlier installation's, holds
-                # this sequence, so this body was never applied. sequence_superseded does not.
-                if refusal.code == "sequence_conflict" and sequence < max_sequence:
-                    sequence, is_resumed = sequence + 1, False
-                    self._state.set_values({"outbox.sequence": sequence, "last_sequence": sequence})
-                    continue
-                if refusal.code not in OUTBOX_PRESERVING_CODES:
-                    self._state.delete_values(_OUTBOX_KEYS)
-                raise
-            self._state.delete_values(_OUTBOX_KEYS)
-            return result
-
 
 def _parse_answer(reply: httpx.Response) -> tuple[Answer, httpx.Response]:
     # Reading to the end keeps the connection reusable. A node of release 0.3 sends a model.
     if reply.status_code == httpx.codes.NO_CONTENT:
         reply.read()
     return Answer.from_reply(reply), reply
-
-
-def _parse_receipt(sequence: int, reply: httpx.Response) -> tuple[Receipt, bool]:
-    document = reply.json()
-    if document["sequence"] != sequence:
-        raise ValueError(f"the receipt has sequence {document['sequence']!r}, expected {sequence}")
-    receipt = Receipt(*(document[receipt_field.name] for receipt_field in fields(Receipt)))
-    return receipt, reply.headers.get("Acfl-Evaluate") == "1"

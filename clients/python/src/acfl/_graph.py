@@ -7,8 +7,8 @@ from typing import Any, TypeVar
 
 import numpy as np
 
+from acfl._batch_learner import BatchLearner
 from acfl._encoding import Parameters
-from acfl._learner import Learner, parse_training_config, require_reiterable
 from acfl._parameters import mark_read_only
 from acfl._report import Metrics
 from acfl._safetensors import Array
@@ -91,7 +91,7 @@ class Graph:
                 yield outputs, example_count
 
 
-class GraphLearner(Learner):
+class GraphLearner(BatchLearner):
     """Trains with plain SGD on one device's data, without PyTorch. Deploy RoundResult.parameters.
 
     Args:
@@ -112,11 +112,8 @@ class GraphLearner(Learner):
         learning_rate: float = 0.1,
         epoch_count: int = 1,
     ) -> None:
-        require_reiterable(training_batches, held_out_batches)
+        super().__init__(training_batches, held_out_batches, learning_rate, epoch_count)
         self._graph = graph
-        self._training_batches = training_batches
-        self._held_out_batches = held_out_batches
-        self._default_config = {"learning_rate": learning_rate, "epoch_count": epoch_count}
 
     @mark_read_only
     def compute_fingerprint(self, reference: Reference, config: Any) -> str | None:
@@ -142,7 +139,7 @@ class GraphLearner(Learner):
 
     @mark_read_only
     def train(self, parameters: Parameters, config: Any) -> tuple[Parameters, int]:
-        learning_rate, epoch_count = parse_training_config(self._default_config, config)
+        learning_rate, epoch_count = self._parse_training_config(config)
         trained, total_count = dict(parameters), 0
         for _ in range(epoch_count):
             total_count = 0
@@ -163,22 +160,6 @@ class GraphLearner(Learner):
         }
         tied = {name: replacements.get(id(values), values) for name, values in trained.items()}
         return tied, total_count
-
-    @mark_read_only
-    def evaluate(self, parameters: Parameters, config: Any) -> float | None:
-        return self._compute_mean_losses(parameters, self._held_out_batches)[0]
-
-    @mark_read_only
-    def evaluate_all_data(self, parameters: Parameters, config: Any) -> float | None:
-        return self._evaluate_both(parameters, config)[1]
-
-    def _evaluate_both(
-        self, parameters: Parameters, config: Any
-    ) -> tuple[float | None, float | None]:
-        held_out_loss, loss = self._compute_mean_losses(
-            parameters, self._held_out_batches, self._training_batches
-        )
-        return held_out_loss, loss
 
     @mark_read_only
     def compute_metrics(
@@ -206,7 +187,6 @@ class GraphLearner(Learner):
     def _compute_mean_losses(
         self, parameters: Parameters, *datasets: Iterable[Any]
     ) -> list[float | None]:
-        """Return the mean loss over the first dataset, over the first two, and so on."""
         total_loss, total_count, means = 0.0, 0, []
         for batches in datasets:
             for outputs, example_count in self._graph.run_batches(Mode.LOSS, parameters, batches):

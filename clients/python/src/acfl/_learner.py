@@ -1,10 +1,8 @@
 """The interface of a device's model and data, and the calls that isolate its memory."""
 
-import math
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection
 from contextlib import AbstractContextManager, nullcontext
-from numbers import Real
 from typing import Any
 
 from acfl._autocast import disable_autocast_cache
@@ -112,19 +110,3 @@ def evaluate_copy(
     """Call an evaluation method of a learner so that it cannot modify parameters."""
     loss = evaluate(isolate_parameters(evaluate, parameters), config)
     return None if loss is None else float(loss)
-
-
-def require_reiterable(*datasets: Iterable[Any]) -> None:
-    if any(isinstance(batches, Iterator) for batches in datasets):
-        raise TypeError("batches must be iterable repeatedly; pass a list, not an iterator")
-
-
-def parse_training_config(defaults: Mapping[str, Any], config: Any) -> tuple[float, int]:
-    """Return learning_rate and epoch_count. The keys of config override those of defaults."""
-    settings = {**defaults, **(config if isinstance(config, Mapping) else {})}
-    learning_rate, epoch_count = settings["learning_rate"], settings["epoch_count"]
-    if not (isinstance(learning_rate, Real) and 0 <= float(learning_rate) < math.inf):
-        raise ValueError(f"learning_rate is {learning_rate!r}, expected a non-negative number")
-    if not (isinstance(epoch_count, Real) and float(epoch_count) >= 1 and epoch_count % 1 == 0):
-        raise ValueError(f"epoch_count is {epoch_count!r}, expected a positive integer")
-    return float(learning_rate), int(float(epoch_count))

@@ -10,8 +10,9 @@ from typing import Any, TypeVar
 
 import numpy as np
 
+from acfl._assignment import Assignment
 from acfl._autocast import disable_autocast_cache
-from acfl._client import Assignment, Client, Receipt
+from acfl._client import Client
 from acfl._decision import ModelSource
 from acfl._deployment import INITIAL_ENTRY, Deployment
 from acfl._encoding import Parameters
@@ -19,6 +20,7 @@ from acfl._errors import AcflError, RefusedError
 from acfl._evaluation import LossCache
 from acfl._learner import Learner, evaluate_copy, train_copy
 from acfl._local_tensors import LocalTensors
+from acfl._outbox import Receipt
 from acfl._pacing import Answer
 from acfl._parameters import copy_parameters, is_read_only, isolate_parameters, mark_read_only
 from acfl._report import Report

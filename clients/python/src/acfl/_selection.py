@@ -3,7 +3,8 @@
 import logging
 from dataclasses import replace
 
-from acfl._client import Assignment, Client
+from acfl._assignment import Assignment
+from acfl._client import Client
 from acfl._decision import ModelSource, select_source
 from acfl._deployment import INITIAL_ENTRY, Deployment, copy_deployment
 from acfl._encoding import Parameters

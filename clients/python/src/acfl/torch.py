@@ -11,8 +11,8 @@ import torch
 
 import acfl
 from acfl._autocast import disable_autocast_cache
+from acfl._batch_learner import BatchLearner
 from acfl._external import ExternalTensors
-from acfl._learner import parse_training_config, require_reiterable
 from acfl._parameters import isolate_parameters, mark_read_only
 from acfl._round import match_names
 from acfl._torch_adam import prepare_optimizer
@@ -128,7 +128,7 @@ def encode_task(
     )
 
 
-class TorchLearner(acfl.Learner):
+class TorchLearner(BatchLearner):
     """Trains module on one device's data. After run_round, module holds the deployed model.
 
     Running statistics are estimated from training_batches whenever a model is evaluated or
@@ -160,12 +160,9 @@ class TorchLearner(acfl.Learner):
         create_optimizer: Callable[..., torch.optim.Optimizer] = torch.optim.SGD,
         metrics_function: MetricsFunction | None = None,
     ) -> None:
-        require_reiterable(training_batches, held_out_batches)
+        super().__init__(training_batches, held_out_batches, learning_rate, epoch_count)
         self._module = module
         self._loss_function = loss_function
-        self._training_batches = training_batches
-        self._held_out_batches = held_out_batches
-        self._default_config = {"learning_rate": learning_rate, "epoch_count": epoch_count}
         self._create_optimizer = create_optimizer
         self._metrics_function = metrics_function
 
@@ -211,7 +208,7 @@ class TorchLearner(acfl.Learner):
     @mark_read_only
     @disable_autocast_cache()
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
-        learning_rate, epoch_count = parse_training_config(self._default_config, config)
+        learning_rate, epoch_count = self._parse_training_config(config)
         import_parameters(self._module, parameters)
         optimizer = prepare_optimizer(
             self._create_optimizer(self._module.parameters(), lr=learning_rate)
@@ -233,22 +230,6 @@ class TorchLearner(acfl.Learner):
         return export_trained_parameters(self._module, parameters), total_count
 
     @mark_read_only
-    def evaluate(self, parameters: acfl.Parameters, config: Any) -> float | None:
-        return self._compute_mean_losses(parameters, self._held_out_batches)[0]
-
-    @mark_read_only
-    def evaluate_all_data(self, parameters: acfl.Parameters, config: Any) -> float | None:
-        return self._evaluate_both(parameters, config)[1]
-
-    def _evaluate_both(
-        self, parameters: acfl.Parameters, config: Any
-    ) -> tuple[float | None, float | None]:
-        held_out_loss, loss = self._compute_mean_losses(
-            parameters, self._held_out_batches, self._training_batches
-        )
-        return held_out_loss, loss
-
-    @mark_read_only
     def compute_metrics(
         self, parameters: acfl.Parameters, config: Any, names: Collection[str]
     ) -> acfl.Metrics:
@@ -265,7 +246,6 @@ class TorchLearner(acfl.Learner):
     def _compute_mean_losses(
         self, parameters: acfl.Parameters, *datasets: Iterable[Any]
     ) -> list[float | None]:
-        """Return the mean loss over the first dataset, over the first two, and so on."""
         total_loss, total_count, means = 0.0, 0, []
         with self._use_model(parameters):
             for batches in datasets:
