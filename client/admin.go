@@ -161,7 +161,7 @@ func (a *Admin) ExportGraph(ctx context.Context) ([]byte, error) {
 }
 
 func (a *Admin) downloadBody(ctx context.Context, path string) (content []byte, _ error) {
-	err := a.sender.download(ctx, a.newRequest(http.MethodGet, path, ""), partialBody{}, maxReplyBytes, func(body []byte) error {
+	err := a.sender.downloadBody(ctx, a.newRequest(http.MethodGet, path, ""), partialBody{}, maxReplyBytes, func(body []byte) error {
 		content = body
 		return nil
 	})

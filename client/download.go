@@ -49,10 +49,10 @@ func (p *partialBody) setRangeHeaders(header http.Header) {
 	}
 }
 
-// download completes body from the immutable URL r.path, and passes it to decode. Each attempt continues where
+// downloadBody completes body from the immutable URL r.path, and passes it to decode. Each attempt continues where
 // the last one ended, on any node, and the retry timeout restarts while that makes progress.
 // An error of decode discards the body and fails the attempt. r.readReply, if set, verifies the headers of each reply.
-func (s *sender) download(ctx context.Context, r request, body partialBody, maxBytes int64, decode func([]byte) error) error {
+func (s *sender) downloadBody(ctx context.Context, r request, body partialBody, maxBytes int64, decode func([]byte) error) error {
 	r.method, r.header = http.MethodGet, http.Header{}
 	body.setRangeHeaders(r.header)
 	verifyReply := r.readReply

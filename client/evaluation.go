@@ -71,7 +71,7 @@ func (c *Client) getNamedModel(ctx context.Context, group uint64, path string) (
 	if !strings.HasPrefix(path, api.ModelsPath) {
 		return nil, fmt.Errorf("model URL %.200q does not start with %s", path, api.ModelsPath)
 	}
-	err = c.download(ctx, path, partialBody{}, func(body []byte) (err error) {
+	err = c.downloadModelBody(ctx, path, partialBody{}, func(body []byte) (err error) {
 		if model = c.cluster.models.findModel(path); model != nil {
 			return nil
 		}

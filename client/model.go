@@ -115,7 +115,7 @@ func (c *Client) readModel(ctx context.Context, reply *http.Response, group uint
 	var body partialBody
 	err = body.readReply(reply, c.cluster.computeMaxModelBytes())
 	if path := reply.Header.Get(api.HeaderModelURL); (err != nil || reply.StatusCode == http.StatusNoContent) && strings.HasPrefix(path, api.ModelsPath) {
-		err = c.download(ctx, path, body, decode)
+		err = c.downloadModelBody(ctx, path, body, decode)
 	} else if err == nil {
 		err = decode(body.data)
 	}
@@ -178,9 +178,9 @@ func listShapes(schema []api.TensorSchema) map[string][]int {
 
 var errModelExpired = errors.New("the model's URL has expired")
 
-// download is sender.download for a model that a reply named.
-func (c *Client) download(ctx context.Context, path string, body partialBody, decode func([]byte) error) error {
-	err := c.cluster.sender.download(ctx, c.newRequest(http.MethodGet, path), body, c.cluster.computeMaxModelBytes(), decode)
+// downloadModelBody is sender.downloadBody for a model that a reply named.
+func (c *Client) downloadModelBody(ctx context.Context, path string, body partialBody, decode func([]byte) error) error {
+	err := c.cluster.sender.downloadBody(ctx, c.newRequest(http.MethodGet, path), body, c.cluster.computeMaxModelBytes(), decode)
 	if HasCode(err, api.CodeModelNotFound) {
 		// Not wrapped, so that the request that named the model is repeated, and names a newer one.
 		return fmt.Errorf("%w: %s", errModelExpired, err.Error())

@@ -56,7 +56,7 @@ func (c *Client) getBase(ctx context.Context, group uint64, name string) (*baseM
 	}
 	held := cmp.Or(cmp.Or(candidates...), &baseModel{})
 	var offsets Parameters
-	err := c.download(ctx, api.FormatModelURL(name, held.name), partialBody{}, func(body []byte) error {
+	err := c.downloadModelBody(ctx, api.FormatModelURL(name, held.name), partialBody{}, func(body []byte) error {
 		file, err := task.ParsePackedModel(body)
 		if err == nil {
 			offsets, err = c.cluster.decodeOffsets(file, held)

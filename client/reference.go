@@ -107,7 +107,7 @@ func (c *Cluster) loadImmutable(ctx context.Context, source immutableBody, decod
 	}
 	r := request{path: source.path + source.compressionQuery, token: c.token}
 	r.readReply = func(reply *http.Response) error { return c.verifyReplyTask(ctx, reply.Header, c.token) }
-	return c.sender.download(ctx, r, partialBody{}, maxReplyBytes, func(body []byte) (err error) {
+	return c.sender.downloadBody(ctx, r, partialBody{}, maxReplyBytes, func(body []byte) (err error) {
 		if source.expand != nil {
 			if body, err = source.expand(body, c.task.Load()); err != nil {
 				return describeInvalidModel(err)

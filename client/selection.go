@@ -59,7 +59,7 @@ func SelectModel(ctx context.Context, options SelectOptions, computeLoss LossFun
 	}
 	s := &selector{options: options, store: selectionStore{options.StateDirectory}, computeLoss: computeLoss}
 	s.host = &staticHost{options.BaseURL, restrictRedirects(*options.HTTPClient)}
-	lock, err := s.store.lock(ctx)
+	lock, err := s.store.lockDirectory(ctx)
 	if err != nil {
 		return nil, err
 	}

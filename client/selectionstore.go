@@ -57,8 +57,8 @@ func (s *selectionState) listFiles() []string {
 // selectionStore is a directory with a selectionState, and published files under their own names.
 type selectionStore struct{ directory string }
 
-// lock waits for other users of the directory, which can be an app and its keyboard extension.
-func (s selectionStore) lock(ctx context.Context) (*flock.Flock, error) {
+// lockDirectory waits for other users of the directory, which can be an app and its keyboard extension.
+func (s selectionStore) lockDirectory(ctx context.Context) (*flock.Flock, error) {
 	if s.directory == "" {
 		return nil, errors.New("SelectOptions.StateDirectory is required")
 	}

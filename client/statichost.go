@@ -19,7 +19,7 @@ type staticHost struct {
 func (h staticHost) downloadManifest(ctx context.Context) (*api.Manifest, error) {
 	var body partialBody
 	url := h.formatURL(api.ManifestFileName)
-	if err := h.get(ctx, url, http.Header{"Cache-Control": {"no-cache"}}, &body, api.MaxManifestBytes); err != nil {
+	if err := h.sendRequest(ctx, url, http.Header{"Cache-Control": {"no-cache"}}, &body, api.MaxManifestBytes); err != nil {
 		return nil, err
 	}
 	var manifest api.Manifest
@@ -40,7 +40,7 @@ func (h staticHost) downloadFile(ctx context.Context, file api.File) ([]byte, er
 	for {
 		startLength := len(body.data)
 		body.setRangeHeaders(header)
-		err := h.get(ctx, url, header, &body, min(file.ByteCount, maxReplyBytes))
+		err := h.sendRequest(ctx, url, header, &body, min(file.ByteCount, maxReplyBytes))
 		if err == nil {
 			break
 		}
@@ -59,8 +59,8 @@ func (h staticHost) formatURL(path string) string {
 	return strings.TrimRight(strings.TrimSpace(h.baseURL), "/") + "/" + path
 }
 
-// get fails once the request has transferred no bytes for DefaultAttemptTimeout.
-func (h staticHost) get(ctx context.Context, url string, header http.Header, body *partialBody, maxBytes int64) error {
+// sendRequest fails once the request has transferred no bytes for DefaultAttemptTimeout.
+func (h staticHost) sendRequest(ctx context.Context, url string, header http.Header, body *partialBody, maxBytes int64) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := startWatchdog(DefaultAttemptTimeout, DefaultAttemptTimeout, func() bool { return false }, cancel)

@@ -19,25 +19,10 @@ func (s directoryStore) getPath(key string) string {
 }
 
 func (s directoryStore) Put(ctx context.Context, key string, data []byte) error {
-	if err := errors.Join(ctx.Err(), createDirectory(filepath.Dir(s.getPath(key)))); err != nil {
+	if err := errors.Join(ctx.Err(), atomicfile.CreateDirectory(filepath.Dir(s.getPath(key)), 0o700)); err != nil {
 		return err
 	}
 	return atomicfile.WriteBytes(s.getPath(key), data)
-}
-
-// createDirectory is a durable os.MkdirAll.
-func createDirectory(directory string) error {
-	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(directory)
-	if err := createDirectory(parent); err != nil {
-		return err
-	}
-	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return atomicfile.SyncDirectory(parent)
 }
 
 func (s directoryStore) Get(ctx context.Context, key string) ([]byte, error) {
