@@ -34,3 +34,19 @@ The plan selects 16 nodes for that load, since 12 need 88% of their links with a
 
 **Wrong guess.** The first version assumed that an owner has its vectors cached, and was 12 to 25% under each local run's peer traffic. The fetches were a third to four fifths of the blobs' writes.
 The local runs are still up to a fifth above the estimate, which has no term for the first downloads, the Raft log, or the larger fragments of a lightly loaded node.
+
+## The later runs of the target
+
+After [stored bases](stored-bases.md), 12 VMs sent 170 MB/s each, and 280 with a zone down. The estimates are 25% and 26% higher. The terms, in MB/s of all nodes, against 110 s of one run at `609dede8` with all up:
+
+| Term | Estimate | Measured |
+|---|---|---|
+| Payload fragments, and those fetched again | 804 | 856 |
+| Sums | 274 | 248 |
+| Blobs | 205 | 146 |
+| Encoded bodies | 200 | 31 |
+| Downloads | 1,067 | 769 |
+
+The downloads are an input. Their default of 1.6 MB allows for evaluations and new phones, and that load had 1.15 MB. With `--download-bytes 1150000` the estimates are 188 and 315, which is 10% and 12% higher.
+The encoded bodies assume a new head for each step. They were 211 MB/s at `73fa097d`, and in this run fell from 107 to 31 in two minutes, and later to under 1 on the node that was examined. Presumably its heads rarely changed; that was not checked.
+A task that keeps releasing needs that traffic, so neither term was changed.
