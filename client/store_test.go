@@ -1,6 +1,7 @@
 package client
 
 import (
+	"flag"
 	"io"
 	"io/fs"
 	"os"
@@ -79,6 +80,36 @@ func TestStateOfEachReleaseOpensWhole(t *testing.T) {
 	for _, name := range []string{"state-format-1.json", "state-format-2.json"} {
 		state := require.Value(FileStore{filepath.Join("testdata", name)}.LoadState())
 		require.True(t, reflect.DeepEqual(state, expected), "%s holds %+v, expected %+v", name, state, expected)
+	}
+}
+
+var fixtureRelease = flag.String("fixture-release", "", "write the state fixture of this release into testdata")
+
+// fixtureState has every field that release 0.4.0 stores.
+var fixtureState = State{
+	ClientID: "user/1 é", TaskID: "task", LastSequence: 7, VersionFloor: 9, Received: "token", AskAfter: 11, RefreshedAt: 10,
+	Pending:  &PendingUpload{Ticket: "ticket", ExampleCount: 3, Body: []byte{1, 2}},
+	Deployed: &DeployedModel{TaskID: "task", Parameters: Parameters{"a": {1, 2}, "b": {3}}, Entry: "7", Excess: 1.004},
+}
+
+func TestWriteFixture(t *testing.T) {
+	if *fixtureRelease == "" {
+		t.Skip("-fixture-release is not set")
+	}
+	directory := filepath.Join("testdata", *fixtureRelease)
+	// Mkdir refuses to replace the fixture of an earlier release.
+	require.NoError(t, os.Mkdir(directory, 0o755))
+	store := FileStore{filepath.Join(directory, "state.json")}
+	require.NoError(t, store.SaveState(fixtureState))
+	require.NoError(t, os.Remove(store.Path+".reserve"))
+}
+
+func TestStateWithDeployedModelOfEachReleaseOpensWhole(t *testing.T) {
+	paths := require.Value(filepath.Glob("testdata/*/state.json"))
+	require.True(t, len(paths) > 0, "testdata has no release's directory")
+	for _, path := range paths {
+		state := require.Value(FileStore{path}.LoadState())
+		require.True(t, reflect.DeepEqual(state, fixtureState), "%s holds %+v, expected %+v", path, state, fixtureState)
 	}
 }
 

@@ -57,14 +57,21 @@ func TestWriteFixture(t *testing.T) {
 		manifest.Unsent = c.prepareUpload(1, 0, 31)
 		c.stopNodes()
 
-		for name, content := range map[string][]byte{
-			fixtureDataFile:     c.archiveDataDirectories(),
-			fixtureBackupFile:   backup.Bytes(),
-			fixtureManifestFile: append(require.Value(json.MarshalIndent(manifest, "", "  ")), '\n'),
-		} {
-			require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o644))
-		}
+		writeFixtureFiles(t, directory, map[string][]byte{
+			fixtureDataFile: c.archiveDataDirectories(), fixtureBackupFile: backup.Bytes(), fixtureManifestFile: encodeManifest(manifest),
+		})
 	})
+	synctest.Test(t, func(t *testing.T) { writeLargeFixture(t, directory) })
+}
+
+func encodeManifest(manifest any) []byte {
+	return append(require.Value(json.MarshalIndent(manifest, "", "  ")), '\n')
+}
+
+func writeFixtureFiles(t *testing.T, directory string, contents map[string][]byte) {
+	for name, content := range contents {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o644))
+	}
 }
 
 // publishFixtureHistory creates two trained groups, a merge with its checkpoint, a retirement,
