@@ -107,7 +107,8 @@ type TaskOptions struct {
 	Statistics    map[string]Statistic `json:"statistics,omitempty"`
 	SignatureSize int                  `json:"signature_size,omitempty"`
 	ClientConfig  json.RawMessage      `json:"client_config,omitempty"`
-	// Privacy, if set, makes the task differentially private.
+	// Privacy, if set, makes the task differentially private. It is off because its noise costs model quality unless
+	// a group has many clients. Set it if a served model must not reveal one client's data. See journal/privacy.md.
 	Privacy *PrivacyOptions `json:"privacy,omitempty"`
 }
 
@@ -115,6 +116,8 @@ type TaskOptions struct {
 type CreateOption string
 
 // WithAudit makes the task keep a working model for each group, from which an admin can compute single updates.
+// It is off for that reason. Turn it on for test data, so that acfl verify can check exactly-once in the parameters.
+// See journal/working-model-is-optional.md.
 const WithAudit CreateOption = "audit"
 
 // Task is the reply to GET /v1/task.

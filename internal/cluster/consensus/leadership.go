@@ -81,6 +81,7 @@ func (r *Replica) TransferLeadership(ctx context.Context) error {
 }
 
 // OfferLeadership starts a transfer to the voter nodeID if this node leads, and does not wait for its outcome.
+// Only tests call it, to choose their leader.
 func (r *Replica) OfferLeadership(ctx context.Context, nodeID uint64) error {
 	s, err := r.getSession()
 	if err != nil {

@@ -63,6 +63,7 @@ func (n *Node) repairAfterRemovals(ctx context.Context) {
 
 // replaceLostPayloads is publishEarlierPayloads.
 // A stall can last until an operator acts, so the node meanwhile copies the waiting payloads.
+// Otherwise disks that are lost one after the other during a stall would take acknowledged updates with them.
 func (t *runningTask) replaceLostPayloads(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var copying sync.WaitGroup

@@ -52,6 +52,6 @@ func (s *Store) repairPayloadsUntilPublished(ctx context.Context, epoch uint64, 
 	cancel()
 	resumption.Wait()
 	if err == nil {
-		s.payloads.Delete(keys) // A repair can have been scheduled after collectAfterPublications deleted its payload.
+		s.payloads.Delete(keys) // A repair can have been scheduled after collectByLedger deleted its payload.
 	}
 }
