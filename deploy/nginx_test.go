@@ -96,7 +96,8 @@ func TestNginxCachesOnlyModels(t *testing.T) {
 	requireSuccess(t, "nginx", "-v")
 	nodes, taskID := startActiveNode(t)
 	p := startProxy(t, nodes)
-	deviceToken, otherToken := require.Value(nodes.Credentials.IssueClientToken("device")), require.Value(nodes.Credentials.IssueClientToken("other"))
+	deviceToken := require.Value(nodes.Credentials.IssueClientToken("device"))
+	otherToken := require.Value(nodes.Credentials.IssueClientToken("other"))
 	checkIn, _ := p.expectReply(204, "", deviceToken,
 		"POST /v1/clients/device/checkins", api.HeaderTask, taskID, "Prefer", api.PreferMinimal)
 

@@ -101,12 +101,15 @@ func (e experiment) replayTrace(ctx context.Context, backend simulate.Backend) e
 	if err != nil {
 		return err
 	}
-	run, err := simulate.Replay(ctx, e.population, backend, simulate.ReplayOptions{EpochSeconds: epochSeconds, UncheckedShare: 1, OnEpoch: func(progress simulate.Progress) (err error) {
+	reportLosses := func(progress simulate.Progress) (err error) {
 		if int(progress.AtSeconds)%reportSeconds == 0 {
 			_, err = e.measureLosses(ctx, backend, progress.AtSeconds)
 		}
 		return err
-	}})
+	}
+	run, err := simulate.Replay(ctx, e.population, backend, simulate.ReplayOptions{
+		EpochSeconds: epochSeconds, UncheckedShare: 1, OnEpoch: reportLosses,
+	})
 	if err != nil {
 		return err
 	}

@@ -138,7 +138,9 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 	if f.warmUp%time.Second != 0 || f.duration%time.Second != 0 || f.drain%time.Second != 0 || f.censusInterval%time.Second != 0 {
 		return errors.New("--warm-up, --duration, --drain and --census-interval must be whole seconds")
 	}
-	config.WarmUpSeconds, config.DurationSeconds, config.DrainSeconds = int(f.warmUp.Seconds()), int(f.duration.Seconds()), int(f.drain.Seconds())
+	config.WarmUpSeconds = int(f.warmUp.Seconds())
+	config.DurationSeconds = int(f.duration.Seconds())
+	config.DrainSeconds = int(f.drain.Seconds())
 	config.CensusIntervalSeconds = int(f.censusInterval.Seconds())
 	encodings, err := client.Options{
 		Encoding: f.encoding, UploadEncoding: config.UploadEncoding,
@@ -147,7 +149,9 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	config.UploadEncoding, config.DownloadEncoding, config.SignatureEncoding = encodings.UploadEncoding, encodings.DownloadEncoding, encodings.SignatureEncoding
+	config.UploadEncoding = encodings.UploadEncoding
+	config.DownloadEncoding = encodings.DownloadEncoding
+	config.SignatureEncoding = encodings.SignatureEncoding
 	config.MaxInFlight = cmp.Or(config.MaxInFlight, config.ComputeDefaultMaxInFlight())
 	if f.startUnixSeconds != 0 {
 		f.options.StartTime = time.Unix(f.startUnixSeconds, 0)

@@ -22,7 +22,8 @@ func TestRepeatedRemovalUpdatesInventory(t *testing.T) {
 	}
 	waitUntilServing()
 	path := filepath.Join(c.GetOperatorDirectory(), "inventory.json")
-	inventoryText, clusterID := string(require.Value(os.ReadFile(path))), require.Value(provision.LoadInventory(c.GetOperatorDirectory())).ClusterID
+	inventoryText := string(require.Value(os.ReadFile(path)))
+	clusterID := require.Value(provision.LoadInventory(c.GetOperatorDirectory())).ClusterID
 	c.requireOutput("Node 3 is removed", "member", "remove", 3)
 	require.NoError(t, c.Terminate(3))
 

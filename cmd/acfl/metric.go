@@ -118,7 +118,8 @@ func poolMetrics(groups []api.Group) map[string]api.MetricSummary {
 				// Clients can report before their group's first update.
 				weight := max(group.FleetShare, 1e-9)
 				totalWeight, total.ClientCount = totalWeight+weight, total.ClientCount+summary.ClientCount
-				total.Mean, total.StandardError = total.Mean+weight*summary.Mean, math.Hypot(total.StandardError, weight*summary.StandardError)
+				total.Mean += weight * summary.Mean
+				total.StandardError = math.Hypot(total.StandardError, weight*summary.StandardError)
 			}
 		}
 		total.Mean, total.StandardError = total.Mean/totalWeight, total.StandardError/totalWeight

@@ -74,7 +74,9 @@ func (f *checkedFleet) runEpochs(epochCount int) (served []float32) {
 
 func (f *checkedFleet) trainClient(index int) (served []float32, upload func()) {
 	id := fmt.Sprint("client", index)
-	device, signature, earlier := require.Value(f.cluster.NewClient(id, client.ClientOptions{Token: f.newTokenFunc(id)})), newSignature(0).values, f.evaluated
+	device := require.Value(f.cluster.NewClient(id, client.ClientOptions{Token: f.newTokenFunc(id)}))
+	signature := newSignature(0).values
+	earlier := f.evaluated
 	assignment := require.Value(device.CheckInAndEvaluate(f.t.Context(), signature, func(parameters client.Parameters) (float32, error) {
 		f.evaluated = append(f.evaluated, parameters["weight"])
 		return f.computeLoss(parameters["weight"]), nil

@@ -136,5 +136,8 @@ func (f *clusterFlags) openTarget(ctx context.Context, configure func(*config.Co
 	if err != nil {
 		return nil, fmt.Errorf("start local cluster: %w", err)
 	}
-	return &clusterTarget{Endpoints: f.selectTask(cluster.GetEndpoints()), ClusterEndpoints: cluster.GetEndpoints(), Credentials: cluster.Credentials, Local: cluster}, nil
+	return &clusterTarget{
+		Endpoints: f.selectTask(cluster.GetEndpoints()), ClusterEndpoints: cluster.GetEndpoints(),
+		Credentials: cluster.Credentials, Local: cluster,
+	}, nil
 }

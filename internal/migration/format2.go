@@ -23,7 +23,8 @@ const (
 // raiseFormat2Seed converts a seed of format 1 or 2, which has no AggregatorState. state is the decoded record.State.
 func (c *conversion) raiseFormat2Seed(record *format4pb.Seed, state *format4pb.SeedState) error {
 	if record.Spare {
-		state.Optimizer, state.Aggregator = &format4pb.OptimizerState{Damping: initialDamping}, &format4pb.AggregatorState{Buffer: &format4pb.Buffer{}}
+		state.Optimizer = &format4pb.OptimizerState{Damping: initialDamping}
+		state.Aggregator = &format4pb.AggregatorState{Buffer: &format4pb.Buffer{}}
 		return nil
 	}
 	legacy, err := format4pb.Decode[format4pb.LegacySeedState](record.State)

@@ -41,7 +41,8 @@ func callFromFormerMachine(t *testing.T, resetsFirst bool) error {
 	})
 	var certificate atomic.Pointer[tls.Certificate]
 	certificate.Store(&configs[2].Certificates[0])
-	renewed, replacementConfig := storetest.GenerateTLSConfig(t, configs[1].RootCAs, 2), storetest.GenerateTLSConfig(t, configs[1].RootCAs, 2)
+	renewed := storetest.GenerateTLSConfig(t, configs[1].RootCAs, 2)
+	replacementConfig := storetest.GenerateTLSConfig(t, configs[1].RootCAs, 2)
 	former := startNode(t, network, 2, func(o *transport.Options) {
 		o.TLS = &tls.Config{
 			RootCAs:              renewed.RootCAs,

@@ -33,7 +33,9 @@ func (c *Coordinator) GetStatus() api.Status {
 	// The decoded catalog needs blobs, which a node without a quorum may lack. Without a task there are no settings.
 	var settings api.Settings
 	status.ReviewerPaused = json.Unmarshal(view.Catalog.Settings, &settings) == nil && settings.ReviewerPaused
-	status.Ended, status.Predecessor, status.TransitionGroupCount = settings.Ended, view.Control.Task.GetPredecessor(), c.countTransitionGroups()
+	status.Ended = settings.Ended
+	status.Predecessor = view.Control.Task.GetPredecessor()
+	status.TransitionGroupCount = c.countTransitionGroups()
 	for _, seed := range view.Catalog.Seeds {
 		if !seed.Spare {
 			status.GroupCount++

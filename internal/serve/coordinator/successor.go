@@ -19,9 +19,10 @@ import (
 func (c *Coordinator) CreateSuccessor(
 	ctx context.Context, body []byte, predecessor *Coordinator, options ...api.CreateOption,
 ) (_ api.Task, isCreated bool, _ error) {
-	description, isCreated, err := c.ensureTask(ctx, body, options, func(ctx context.Context, attempt creationAttempt, definition *task.Task, body []byte, hasAudit bool) error {
+	propose := func(ctx context.Context, attempt creationAttempt, definition *task.Task, body []byte, hasAudit bool) error {
 		return c.proposeSuccessor(ctx, attempt, definition, body, hasAudit, predecessor)
-	})
+	}
+	description, isCreated, err := c.ensureTask(ctx, body, options, propose)
 	if err != nil {
 		return api.Task{}, false, err
 	}
@@ -76,7 +77,8 @@ func (c *Coordinator) proposeSuccessor(
 			return err
 		}
 		create.Task.Namespace, create.Task.Predecessor, create.Task.PredecessorVersion = namespace, predecessor.TaskName, state.Version
-		create.Catalog.EventCount, create.Catalog.TaskTimeMilliseconds = former.View.Catalog.EventCount, former.View.Catalog.TaskTimeMilliseconds
+		create.Catalog.EventCount = former.View.Catalog.EventCount
+		create.Catalog.TaskTimeMilliseconds = former.View.Catalog.TaskTimeMilliseconds
 		for _, event := range append([]engine.Event{{Type: api.EventInherit, Evidence: evidence}}, events...) {
 			create.Events = append(create.Events, &ledgerpb.Event{
 				Type: string(event.Type), ByOperator: true, Group: event.Group, Successor: event.Successor,

@@ -84,7 +84,8 @@ func (c *largeModelCluster) measureBlobs(ids ...uint64) (meanModelCount float64)
 		if c.taskName != api.DefaultTaskName {
 			options.DataDirectory = options.getTaskPath(c.nodes[id].findLocalTask(c.taskName).NamedTask)
 		}
-		fileBytes, liveBytes := storetest.CountFileBytes(options.FS, options.getPath(blobDirectory)), c.getCoordinator(id).Capacity.Blobs.GetSpace().LiveBytes
+		fileBytes := storetest.CountFileBytes(options.FS, options.getPath(blobDirectory))
+		liveBytes := c.getCoordinator(id).Capacity.Blobs.GetSpace().LiveBytes
 		require.True(c, float64(fileBytes)*(1-blob.MaxGarbageFraction) <= float64(liveBytes),
 			"node %d has %d bytes in files, and %d are live", id, fileBytes, liveBytes)
 		meanModelCount += float64(liveBytes) / float64(4*largeParameterCount*len(ids))

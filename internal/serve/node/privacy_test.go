@@ -160,7 +160,8 @@ func TestOnlyTheCohortAffectsThePrivateGroups(t *testing.T) {
 			request.Ticket, request.IsCohortMember = reply.Ticket, isCohortMember
 			c.sendUpload(1, request)
 			c.flushEpoch(1)
-			isMoved, state := !slices.Equal(readCentroid(), initialCentroid), c.getCoordinator(2).Catalog.GetLoaded().Pool.GetSeed(1).GetState()
+			isMoved := !slices.Equal(readCentroid(), initialCentroid)
+			state := c.getCoordinator(2).Catalog.GetLoaded().Pool.GetSeed(1).GetState()
 			if isMoved != isCohortMember || (state.Support > 0) != isCohortMember ||
 				(len(state.Locales) > 0) != isCohortMember || reply.Evaluation.Ticket != "" {
 				c.Errorf("with isCohortMember %t: isMoved %t, state %v, evaluation ticket %q",

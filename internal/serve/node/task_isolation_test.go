@@ -103,7 +103,8 @@ func TestQuotaLimitsTheRateOfAllNodesTogether(t *testing.T) {
 func TestTaskThatFillsItsShareOfTheDisksLeavesTheOtherShare(t *testing.T) {
 	runWithSmallDisks(t, func(c *smallDiskCluster) {
 		const poolBytes = 4 << 20
-		ledgerBytes, publicationBytes := c.getCoordinator(1).Capacity.Reserve.GetLedgerBytes(), c.getCoordinator(1).Capacity.Reserve.GetPublicationBytes()
+		ledgerBytes := c.getCoordinator(1).Capacity.Reserve.GetLedgerBytes()
+		publicationBytes := c.getCoordinator(1).Capacity.Reserve.GetPublicationBytes()
 		busy := c.addNamedTask("busy")
 		for id := range c.nodes {
 			c.setFreeBytes(id, 2*publicationBytes-ledgerBytes+poolBytes)

@@ -46,7 +46,8 @@ func TestKindsAreNotInterchangeable(t *testing.T) {
 	evaluation := Evaluation{
 		Request: check.Request{Group: 7, Trial: 9, RunnerUp: 2, IncludesHead: true, TaskTime: 1.5}, IssueTimeUnixSeconds: 13,
 	}
-	uploadText, evaluationText := require.Value(keys.Sign(upload, "task", "client")), require.Value(keys.SignEvaluation(evaluation, "task", "client"))
+	uploadText := require.Value(keys.Sign(upload, "task", "client"))
+	evaluationText := require.Value(keys.SignEvaluation(evaluation, "task", "client"))
 	if require.Value(keys.Verify(uploadText, "task", "client")) != upload ||
 		require.Value(keys.VerifyEvaluation(evaluationText, "task", "client")) != evaluation {
 		t.Error("a verified ticket differs from the signed one")

@@ -60,7 +60,8 @@ const (
 // Write sends chunks to every voter. It returns once they survive the loss of any minority, with a stamp of at least stamp.
 // The store keeps the chunks, which the caller must not modify afterwards.
 func (s *Store) Write(ctx context.Context, stamp uint64, chunks []Chunk, voters []uint64, placement Placement) error {
-	request, reason := quorum.Request{Voters: voters, MaxDataShardCount: CountDataShards(len(voters)), Fanout: quorum.FanoutAll}, purposeWrite
+	request := quorum.Request{Voters: voters, MaxDataShardCount: CountDataShards(len(voters)), Fanout: quorum.FanoutAll}
+	reason := purposeWrite
 	if placement == PlacementCopies {
 		request.MaxDataShardCount, reason = 1, purposeCommonWrite
 	}

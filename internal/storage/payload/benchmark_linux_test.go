@@ -65,7 +65,9 @@ func startLoopbackCluster(b *testing.B, upCount int, options Options) *loopbackC
 		store, err := Open(options)
 		require.NoError(b, err)
 		require.NoError(b, options.Transport.Start())
-		c.stores, c.transports, c.registries = append(c.stores, store), append(c.transports, options.Transport), append(c.registries, registry)
+		c.stores = append(c.stores, store)
+		c.transports = append(c.transports, options.Transport)
+		c.registries = append(c.registries, registry)
 	}
 	for index, peer := range c.transports {
 		peer.SetPeers(addresses)

@@ -78,7 +78,8 @@ func (s *Store) refreshAvailableBytes() {
 	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.availableBytes, s.totalBytes = int64(min(usage.AvailBytes, unknownAvailableBytes)), int64(min(usage.TotalBytes, unknownAvailableBytes))
+	s.availableBytes = int64(min(usage.AvailBytes, unknownAvailableBytes))
+	s.totalBytes = int64(min(usage.TotalBytes, unknownAvailableBytes))
 	if s.lacksDirectory.Load() {
 		s.availableBytes = 0
 	} else if err != nil || usage.TotalBytes == 0 {

@@ -61,7 +61,8 @@ func TestSmallDisksServeSteadilyWithNodesDown(t *testing.T) {
 				total.AcknowledgedCount += second.AcknowledgedCount
 				total.RefusedCount += second.RefusedCount
 			}
-			acknowledgedCounts, refusedCounts = append(acknowledgedCounts, total.AcknowledgedCount), append(refusedCounts, total.RefusedCount)
+			acknowledgedCounts = append(acknowledgedCounts, total.AcknowledgedCount)
+			refusedCounts = append(refusedCounts, total.RefusedCount)
 		}
 		t.Logf("in each %v: %v acknowledgments and %v refusals", window, acknowledgedCounts, refusedCounts)
 		if slices.Min(acknowledgedCounts) < minAcknowledgedCount || refusedCounts[3] == 0 {

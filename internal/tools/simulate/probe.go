@@ -65,7 +65,9 @@ func newLossProbe(d deployer) *lossProbe {
 			history.InitialLoss += computeTestLoss(w, client, duration, w.InitialParameters) / float64(len(clients))
 		}
 		p.deployments = append(p.deployments, make([]deployment, len(clients))...)
-		p.clients, p.firstSeconds, p.histories = append(p.clients, clients), append(p.firstSeconds, firstSeconds[c.name]), append(p.histories, history)
+		p.clients = append(p.clients, clients)
+		p.firstSeconds = append(p.firstSeconds, firstSeconds[c.name])
+		p.histories = append(p.histories, history)
 	}
 	return p
 }

@@ -173,7 +173,9 @@ func (b *Backend) Upload(ctx context.Context, upload simulate.Upload) error {
 		if gap == 0 {
 			return api.NewProblem(api.CodeWindowExhausted, "the client already has an update in window %d", window)
 		}
-		b.lastWindows[upload.Client], update.Balance, update.IsProtected = window, grouping.ComputePrivateBalance(gap), !b.options.IsCohortMember(upload.Client)
+		b.lastWindows[upload.Client] = window
+		update.Balance = grouping.ComputePrivateBalance(gap)
+		update.IsProtected = !b.options.IsCohortMember(upload.Client)
 	}
 	b.pending = append(b.pending, pendingUpload{upload, update})
 	return nil

@@ -15,7 +15,8 @@ func TestForeignClientsDoNotDegradeModel(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			f := newFleet(t)
 			f.backend.options.SketchDelta = slices.Clone
-			community, foreign := f.addCommunity(f.drawPoint(nil, 1), 30, test.evaluatorCount), f.addCommunity(f.drawPoint(nil, 1), test.foreignCount, test.foreignEvaluatorCount)
+			community := f.addCommunity(f.drawPoint(nil, 1), 30, test.evaluatorCount)
+			foreign := f.addCommunity(f.drawPoint(nil, 1), test.foreignCount, test.foreignEvaluatorCount)
 			f.trainUntilGrouped(community)
 			f.runRounds(10, 1, community)
 			requireBetterThanLocalOnly(t, f.measureError(community))
