@@ -208,21 +208,19 @@ func (s *selector) decodeModel(body []byte, frozen map[string]Tensor) (*Model, e
 	return &Model{Parameters: parameters, Frozen: frozen, Shapes: listShapes(s.state.Tensors)}, nil
 }
 
-// listOtherGroups returns the first groups of other locales, for the slots that the device's locale leaves unused.
-// Its text can be of another language.
-func listOtherGroups(manifest *api.Manifest, localeGroups []uint64, maxCount int) []uint64 {
-	ids := slices.DeleteFunc(slices.Clone(manifest.Locales[""]), func(id uint64) bool { return slices.Contains(localeGroups, id) })
-	return ids[:min(len(ids), maxCount-len(localeGroups))]
-}
-
 // listCandidates also returns the next selectionState.Tried. The last candidate is ownGroup, unless it is an earlier one.
 func (s *selector) listCandidates(manifest *api.Manifest, ownGroup uint64) (candidates []*api.PublishedGroup, tried []string) {
 	ids, maxCount := manifest.ListLocaleGroups(s.options.Locale), cmp.Or(s.options.MaxCandidates, DefaultMaxCandidates)
 	ids = slices.Clone(ids[:min(len(ids), maxCount)])
-	// Such a group is tried once. Each of its later models would cost a download, and rarely win.
-	for _, id := range listOtherGroups(manifest, ids, maxCount) {
-		if tried = append(tried, fmt.Sprint(id)); !slices.Contains(s.state.Tried, fmt.Sprint(id)) {
-			ids = append(ids, id)
+	// Groups of other locales fill the unused slots, since the device's text can be of another language.
+	// Each is tried once: its later models would cost downloads, and rarely win.
+	otherIDs := slices.DeleteFunc(slices.Clone(manifest.Locales[""]), func(id uint64) bool { return slices.Contains(ids, id) })
+	slotCount := maxCount - len(ids)
+	for index, id := range otherIDs {
+		if key := fmt.Sprint(id); slices.Contains(s.state.Tried, key) {
+			tried = append(tried, key)
+		} else if index < slotCount {
+			ids, tried = append(ids, id), append(tried, key)
 		}
 	}
 	if !slices.Contains(ids, ownGroup) {

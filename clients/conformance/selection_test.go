@@ -137,6 +137,12 @@ func checkOtherLanguage(h *staticHost) {
 	h.manifest.Locales["de"] = []uint64{2}
 	h.publishModels(4.25, 2, 3.5, 4, 0.5)
 	h.requireSelection("4", "served 4 4.00 3")
+	// One that loses its slot and regains it is not.
+	for _, ids := range [][]uint64{{2, 6, 7, 8}, {2}} {
+		h.manifest.Locales["de"] = ids
+		h.publishModels(4.5, 2+float32(len(ids))/8, 3.75, 4, 0.5, 1, 1, 1)
+		h.requireSelection("4", fmt.Sprint("incumbent 4 4.00 ", 2+len(ids)))
+	}
 }
 
 // checkWrongURL requires that a status that would not change fails at once, and names the URL.

@@ -95,9 +95,11 @@ class Manifest:
             key = key.rpartition("-")[0]
         candidates = self.locales[key][:max_count]
         others = [group for group in self.locales[""] if group not in candidates]
-        others = others[: max_count - len(candidates)]
-        candidates += [group for group in others if str(group.id) not in tried]
+        new_others = [
+            group for group in others[: max_count - len(candidates)] if str(group.id) not in tried
+        ]
+        candidates += new_others
+        ids = [str(group.id) for group in others if str(group.id) in tried or group in new_others]
         if own_group in self.groups and self.groups[own_group] not in candidates:
             candidates.append(self.groups[own_group])
-        digests = [group.model.sha256 for group in candidates]
-        return candidates, digests + [str(group.id) for group in others]
+        return candidates, ids + [group.model.sha256 for group in candidates]

@@ -103,9 +103,12 @@ final class Manifest {
     List<Long> otherIds = new ArrayList<>(locales.getList("", Long.class));
     otherIds.removeAll(ids);
     var candidates = new Candidates(new ArrayList<>(), new ArrayList<>());
-    for (Long id : limitSize(otherIds, maxCount - ids.size())) {
-      candidates.tried.add(id.toString());
-      if (!tried.contains(id.toString())) {
+    List<Long> slotIds = limitSize(otherIds, maxCount - ids.size());
+    for (Long id : otherIds) {
+      if (tried.contains(id.toString())) {
+        candidates.tried.add(id.toString());
+      } else if (slotIds.contains(id)) {
+        candidates.tried.add(id.toString());
         ids.add(id);
       }
     }
