@@ -86,3 +86,9 @@ The old code's ratios are below those of the table above, which were measured un
 The serial collector's old generation has 64 MiB, and two copies of the test's tensor take 59.5. The decompressed bodies of the packed models filled the rest.
 I first planned to decode every tensor in chunks, but `loadParameters` and the gradient need two copies anyway. Now only a soft reference holds a decompressed body, and its mapped
 download is decompressed again on demand. Six rounds pass in 96 MB with the G1, serial, parallel and Z collectors. They fail in 80 MB with G1. The rows above include this change.
+
+## The small model at the release
+
+With 131,072 parameters and 100 tokens, three runs gave 1.32 to 1.35 in Go and 2.35 to 2.59 in Java (medians of rounds 2 to 10, at a load near 65).
+The needed passes take 92 to 126 ms. The passes on held-out data take another 10 to 14, which is half of what 1.2 leaves, since `Evaluate` and `ComputeLoss` are separate callbacks.
+So the library would have about 10 ms. Go's takes 23 to 33, and Java's 117 to 134, of which the JIT compilers had the largest share above. No change was made.

@@ -50,3 +50,23 @@ Only 4 of ChaCha8Rand's 16 blocks feed the next key, so only those run in Python
 - The first cache of losses held bound methods of the round. That cycle kept every finished round's models until a full garbage collection. A mark that referred to its own function did the same.
 - Release 0.3.1 is no baseline: it has no device rule, and was about as fast as the final version.
 - The benchmark first assumed four models for the device rule, and so showed ratios below 1. It now counts the distinct ones.
+
+## What stands in the way
+
+At the release, three runs on a machine with a load near 65 gave 1.05 to 1.13, 1.39 to 1.54, 1.11 to 1.21, 1.78 to 1.87 and 1.21 to 1.36, in the order of the first table. Only the convolutions met 1.2 in every run.
+These are milliseconds of a round, from one profile of 8 rounds. The profiler inflates the small model's.
+
+| Part | Small LSTM | Perceptron | Why it stays |
+|---|---|---|---|
+| The needed passes | 74 | 620 | |
+| What 1.2 leaves | 15 | 124 | |
+| Three requests, with the decoding of the offer | 18 | 130 | httpx takes 3.5 ms for a request, and NumPy has no fused kernel for packed blocks |
+| Encoding the update | 2 | 91 | The same |
+| Writing the deployed model, and reading the incumbent | 2 | 155 | P6 needs both. SQLite journals the old body, and CRC-32 is part of the format |
+| Eight imports of a model | 9 | 58 | Skipping one is unsafe, since `train()` or `eval()` can change a module's weights |
+| Further passes on held-out data | 5 | 26 | They choose the personal model |
+| The sketch | Under 1 | 29 | |
+
+The requests alone exceed the allowance on both models. Two small changes were timed on a body of 25 MiB, as the median of 11 saves, and not kept:
+`secure_delete = FAST` gained nothing (87 ms for both), and `cache_spill = OFF` gained 12 ms, 1% of the round, but holds the whole body in SQLite's cache.
+Reaching 1.2 would need compiled kernels, a model file outside SQLite, and a lighter HTTP client.

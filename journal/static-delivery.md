@@ -54,3 +54,22 @@ On the workload `languages`, a device that never trains has this test loss above
 | 136 to 143 | 4 | 0.000 to 0.048 | Above 0.03 if the group was published only once |
 | Up to 60, within a larger group | 2 | 0.000 to 0.005 | |
 | 55 to 79, with their own group | 3 | 0.10 to 2.2 | Never published, so a relative's model or the initial one |
+
+## Text of another language than the locale's
+
+French text on a phone with the locale `de` kept the German model, while three of its four slots were unused. The largest groups of other locales now fill them.
+The counts are of the files that 1,140 devices download in the three days of `languages`, where every locale is right, so the slots can only cost. One run each:
+
+| Groups of other locales | Downloads | Later cost |
+|---|---|---|
+| None | 12,060 | |
+| Each of their models | 28,140 | Three more models for each selection |
+| Once while they hold a slot | 18,480 | Groups of similar size change ranks, and return |
+| Once while they are published (chosen) | 17,580 | None, once the largest groups were tried |
+
+The losses differed only as two runs do. I first chose the second row, and measured it only afterwards. A language that is not among the largest groups, or that a device starts to use later, is still missed.
+
+## A model that was withheld after exactly enough clients
+
+A test sent 4 updates with `min_publication_clients` at 4, and in 2 of 23 runs no model was published. An epoch had ended after the third, and released those three. The fourth was too few for a release, and stayed buffered.
+A flush at that point gave the same versions. The publisher was right, since the model held three further clients. `TestBufferedUpdateDoesNotCountTowardPublication` now states that.
