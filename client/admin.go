@@ -202,7 +202,8 @@ func (a *Admin) RemoveLostMember(ctx context.Context, nodeID uint64) error {
 // RemoveMember removes a node. That node refuses the request, so the endpoints must include another one.
 func (a *Admin) RemoveMember(ctx context.Context, nodeID uint64) (err error) {
 	for range a.sender.pool.endpoints {
-		if err = a.sender.sendOnce(ctx, a.newRequest(http.MethodDelete, formatMemberPath(nodeID), ""), nil); !HasCode(err, api.CodeUnavailable) {
+		if err = a.sender.sendOnce(ctx, a.newRequest(http.MethodDelete, formatMemberPath(nodeID), ""),
+			nil); !HasCode(err, api.CodeUnavailable) {
 			break
 		}
 	}
@@ -268,7 +269,7 @@ func (a *Admin) downloadModel(ctx context.Context, path string, header http.Head
 		}
 		return err
 	}
-	err = a.sender.send(ctx, r)
+	err = a.sender.sendRequest(ctx, r)
 	return model, err
 }
 
@@ -279,7 +280,7 @@ func (a *Admin) changeClient(ctx context.Context, method, clientID, suffix strin
 	}
 	r := a.newRequest(method, path+suffix, "")
 	r.minAttemptTimeout = operatorReplyTimeout
-	return a.sender.send(ctx, r)
+	return a.sender.sendRequest(ctx, r)
 }
 
 func formatMemberPath(nodeID uint64) string {

@@ -33,10 +33,10 @@ type Answer struct {
 // evaluate is as Trainer.Evaluate. Ask calls it only if a trial requests the report of a deferred client.
 // It first resends a pending upload, as Resume does, and fails if that fails.
 func (c *Client) Ask(ctx context.Context, evaluate EvaluateFunc) (Answer, error) {
-	return c.ask(ctx, c.cluster.newLossCache(evaluate))
+	return c.askToTrain(ctx, c.cluster.newLossCache(evaluate))
 }
 
-func (c *Client) ask(ctx context.Context, heldOut *lossCache) (Answer, error) {
+func (c *Client) askToTrain(ctx context.Context, heldOut *lossCache) (Answer, error) {
 	endCall, err := c.beginCall()
 	if err != nil {
 		return Answer{}, err
@@ -63,7 +63,7 @@ func (c *Client) ask(ctx context.Context, heldOut *lossCache) (Answer, error) {
 		answer.Group, err = parseNumericHeader(header, api.HeaderGroup)
 		return err
 	}
-	if err := c.cluster.sender.send(ctx, r); c.recordRefusal(err) {
+	if err := c.cluster.sender.sendRequest(ctx, r); c.recordRefusal(err) {
 		return convertRefusal(err), nil
 	} else if err != nil {
 		return Answer{}, err

@@ -34,7 +34,7 @@ func (a *Admin) RecordVerifiedBackup(ctx context.Context, verified api.VerifiedB
 	if r.body, err = json.Marshal(verified); err != nil {
 		return err
 	}
-	return a.sender.send(ctx, r)
+	return a.sender.sendRequest(ctx, r)
 }
 
 func (a *Admin) streamBackup(ctx context.Context, r request, body io.Reader, w io.Writer) error {

@@ -314,7 +314,7 @@ func (c *Client) downloadModels(ctx context.Context, r request, held *Model) (_ 
 		}
 		return err
 	}
-	if err := c.cluster.sender.send(ctx, r); err != nil {
+	if err := c.cluster.sender.sendRequest(ctx, r); err != nil {
 		return nil, nil, err
 	}
 	next := c.state

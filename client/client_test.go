@@ -98,7 +98,8 @@ func TestClientsShareModelsAndSkipKnownDownloads(t *testing.T) {
 		if first.Model != second.Model || first.Model != other.Model {
 			h.Error("equal models are not shared")
 		}
-		if requests := h.findRequests("checkins"); requests[1].Header.Get(api.HeaderHave) == "" || requests[2].Header.Get(api.HeaderHave) != "" {
+		if requests := h.findRequests("checkins"); requests[1].Header.Get(api.HeaderHave) == "" ||
+			requests[2].Header.Get(api.HeaderHave) != "" {
 			h.Error("expected Acfl-Have on the second check-in only")
 		}
 		update := Update{Trained: first.Parameters, Signature: h.newUpdate().Signature, ExampleCount: 1}
@@ -146,8 +147,10 @@ func TestReinstalledClientContinuesItsSequence(t *testing.T) {
 		update := h.newUpdate()
 		update.Signature[0]++
 		_, err := reinstalled.Upload(h.Context(), assignment, update)
-		require.True(h, HasCode(err, api.CodeSequenceConflict) && !errors.Is(err, ErrUploadPending), "error = %v, expected a final conflict", err)
-		if receipt := require.Value(reinstalled.Upload(h.Context(), h.checkIn(reinstalled), update)); receipt.Sequence != 3 || receipt.Duplicate {
+		require.True(h, HasCode(err, api.CodeSequenceConflict) && !errors.Is(err, ErrUploadPending),
+			"error = %v, expected a final conflict", err)
+		if receipt := require.Value(reinstalled.Upload(h.Context(), h.checkIn(reinstalled), update)); receipt.Sequence != 3 ||
+			receipt.Duplicate {
 			h.Errorf("receipt = %+v, expected a new sequence 3", receipt)
 		}
 		h.assertAppliedCount(3)
@@ -176,7 +179,8 @@ func TestOnlyDefiniteRefusalEmptiesOutbox(t *testing.T) {
 			c := h.newClient(nil)
 			assignment := h.checkIn(c)
 			h.setFault("/updates/", -1, test.reply)
-			if _, err := c.Upload(h.Context(), assignment, h.newUpdate()); err == nil || errors.Is(err, ErrUploadPending) != test.isPending {
+			if _, err := c.Upload(h.Context(), assignment, h.newUpdate()); err == nil ||
+				errors.Is(err, ErrUploadPending) != test.isPending {
 				h.Errorf("%s: error = %v, expected pending = %v", name, err, test.isPending)
 			}
 			if len(h.findRequests("/updates/2")) > 0 {
@@ -264,7 +268,8 @@ func TestNewClientRefusesForeignAndCorruptState(t *testing.T) {
 	runWithHarness(t, Options{}, func(h *harness) {
 		store := FileStore{filepath.Join(h.TempDir(), "state.json")}
 		for content, expected := range map[string]string{
-			`{"format_version":1,"client_id":"b"}`: `belongs to client "b"`, `{"format_version":5}`: "format version 5", `{"format_`: "corrupt",
+			`{"format_version":1,"client_id":"b"}`: `belongs to client "b"`,
+			`{"format_version":5}`:                 "format version 5", `{"format_`: "corrupt",
 		} {
 			require.NoError(h, os.WriteFile(store.Path, []byte(content), 0o600))
 			if _, err := h.cluster.NewClient("a", ClientOptions{Store: store}); err == nil || !strings.Contains(err.Error(), expected) {
@@ -293,7 +298,8 @@ func TestRunRoundKeepsBestModelAndReportsLosses(t *testing.T) {
 			}
 			h.fake.AccessState(func(state *fakecluster.State) {
 				metadata := require.Value(tensor.Parse(state.Uploads["user/1 é"].Body)).Metadata
-				if metadata[api.MetadataServedLoss] != string(require.Value(json.Marshal(servedLoss))) || metadata[api.MetadataLocalLoss] != string(require.Value(json.Marshal(local[scalar][0]))) {
+				if metadata[api.MetadataServedLoss] != string(require.Value(json.Marshal(servedLoss))) ||
+					metadata[api.MetadataLocalLoss] != string(require.Value(json.Marshal(local[scalar][0]))) {
 					h.Errorf("metadata = %v", metadata)
 				}
 			})

@@ -250,7 +250,7 @@ func (c *Cluster) downloadTask(ctx context.Context, r request) (schema api.Task,
 		}
 		return errors.New("the reply has no task_id or no tensors")
 	}
-	err = c.sender.send(ctx, r)
+	err = c.sender.sendRequest(ctx, r)
 	return schema, err
 }
 

@@ -72,7 +72,7 @@ func (s *sender) downloadBody(ctx context.Context, r request, body partialBody, 
 	}
 	for {
 		startLength := len(body.data)
-		if err := s.send(ctx, r); err == nil || len(body.data) <= startLength {
+		if err := s.sendRequest(ctx, r); err == nil || len(body.data) <= startLength {
 			return err
 		}
 	}

@@ -67,7 +67,9 @@ func TestLargeModelTransfers(t *testing.T) {
 	endpoints := clustertest.Start(t, localcluster.Options{NodeCount: 3}).GetEndpoints()
 	admin := require.Value(client.NewAdmin(client.Options{Endpoints: endpoints}, ""))
 	defer admin.Close()
-	frozen := client.Tensor{DType: "BF16", Shape: []int{frozenBytes / 2}, Data: tensor.EncodeFloats(tensor.DrawNormal(random, frozenBytes/4, 1))}
+	frozen := client.Tensor{
+		DType: "BF16", Shape: []int{frozenBytes / 2}, Data: tensor.EncodeFloats(tensor.DrawNormal(random, frozenBytes/4, 1)),
+	}
 	schema := require.Value(admin.CreateTask(ctx, require.Value(client.EncodeTask(client.TaskSpec{
 		Parameters: client.Parameters{"w": tensor.DrawNormal(random, parameterCount, 0.1)},
 		Frozen:     map[string]client.Tensor{"base": frozen},
@@ -98,7 +100,8 @@ func TestLargeModelTransfers(t *testing.T) {
 	}
 
 	_, first, meter := startDevice(phoneOptions, 4<<20)
-	if actual := first.Frozen["base"]; actual.DType != frozen.DType || !bytes.Equal(actual.Data, frozen.Data) || meter.countBytes("/frozen") > frozenBytes+200 {
+	if actual := first.Frozen["base"]; actual.DType != frozen.DType ||
+		!bytes.Equal(actual.Data, frozen.Data) || meter.countBytes("/frozen") > frozenBytes+200 {
 		t.Fatalf("the resumed download of the frozen tensor is wrong, or took %d bytes", meter.countBytes("/frozen"))
 	}
 	uploadUpdates(8, 0.05)
@@ -117,7 +120,8 @@ func TestLargeModelTransfers(t *testing.T) {
 		t.Errorf("transferred %v, expected a difference of bases that is smaller than %d bytes", meter.bytesByURL, wholeBytes)
 	}
 	exact := require.Value(client.DecodeParameters(schema, require.Value(admin.ExportModel(ctx, expected.Group)).Body))["w"]
-	if share := tensor.SquaredDistance(expected.Parameters["w"], exact) / tensor.SquaredDistance(first.Parameters["w"], exact); !(share < 0.2) {
+	if share := tensor.SquaredDistance(expected.Parameters["w"],
+		exact) / tensor.SquaredDistance(first.Parameters["w"], exact); !(share < 0.2) {
 		t.Errorf("the squared error of the packed model is %v of the learned change", share)
 	}
 
@@ -135,7 +139,8 @@ func TestLargeModelTransfers(t *testing.T) {
 	})
 	t.Run("interrupted check-in", func(t *testing.T) {
 		checkInBytes := meter.countBytes("/checkins")
-		if meter := assertModel(t, phoneOptions, (checkInBytes-schema.SignatureSize)/2); meter.countBytes("/checkins")+meter.countBytes(api.ModelsPath) != checkInBytes {
+		if meter := assertModel(t, phoneOptions,
+			(checkInBytes-schema.SignatureSize)/2); meter.countBytes("/checkins")+meter.countBytes(api.ModelsPath) != checkInBytes {
 			t.Errorf("transferred %v, expected %d bytes in all", meter.bytesByURL, checkInBytes)
 		}
 	})

@@ -18,7 +18,8 @@ const (
 	MinPackedParameterCount = 500_000
 )
 
-// ResolveEncodings returns o with the upload, download and signature encodings that apply to a model of parameterCount trainable parameters.
+// ResolveEncodings returns o with the upload, download and signature encodings that apply to a model of parameterCount
+// trainable parameters.
 func (o Options) ResolveEncodings(parameterCount int) (Options, error) {
 	for _, encoding := range []api.Encoding{o.Encoding, o.UploadEncoding, o.DownloadEncoding, o.SignatureEncoding} {
 		if _, err := tensor.GetDType(encoding); err != nil {
@@ -32,7 +33,8 @@ func (o Options) ResolveEncodings(parameterCount int) (Options, error) {
 	o.UploadEncoding = cmp.Or(o.UploadEncoding, modelEncoding, DefaultUploadEncoding)
 	o.DownloadEncoding = cmp.Or(o.DownloadEncoding, modelEncoding, DefaultDownloadEncoding)
 	// A signature decides the client's group, so it is never packed.
-	if o.SignatureEncoding = cmp.Or(o.SignatureEncoding, o.Encoding); o.SignatureEncoding == "" || o.SignatureEncoding == api.EncodingPacked {
+	if o.SignatureEncoding = cmp.Or(o.SignatureEncoding, o.Encoding); o.SignatureEncoding == "" ||
+		o.SignatureEncoding == api.EncodingPacked {
 		o.SignatureEncoding = DefaultSignatureEncoding
 	}
 	return o, nil

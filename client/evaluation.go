@@ -60,7 +60,7 @@ func (c *Client) reportLosses(ctx context.Context, assignment *Assignment, heade
 	r := c.newRequest(http.MethodPost, c.path+"/evaluations")
 	r.header.Set("Content-Type", jsonContentType)
 	r.body, _ = json.Marshal(report) // Every loss is finite.
-	if c.cluster.sender.send(ctx, r) != nil {
+	if c.cluster.sender.sendRequest(ctx, r) != nil {
 		return ctx.Err()
 	}
 	return nil

@@ -258,7 +258,8 @@ func (o graphOutputs) getData(name, dtype string, byteCount int) ([]byte, error)
 		return nil, fmt.Errorf("the graph has no output %q", name)
 	}
 	if output.DType != dtype || len(output.Data) != byteCount {
-		return nil, fmt.Errorf("output %q has %d bytes of %s, expected %d bytes of %s", name, len(output.Data), output.DType, byteCount, dtype)
+		return nil, fmt.Errorf("output %q has %d bytes of %s, expected %d bytes of %s",
+			name, len(output.Data), output.DType, byteCount, dtype)
 	}
 	return output.Data, nil
 }

@@ -69,7 +69,8 @@ func TestGraphTrainerWeighsBatchesByTheirExamples(t *testing.T) {
 	expect("mean gradient", require.Value(trainer.ComputeGradient(origin))["weight"][0], -4)
 	expect("held-out loss", require.Value(trainer.Evaluate(origin)), 10.0/3)
 	expect("loss on all data", require.Value(trainer.ComputeLoss(origin)), 67.0/7)
-	if metrics := require.Value(trainer.ComputeMetrics(origin)); len(metrics) != 1 || metrics["residual"] != (api.MetricValue{Sum: -6, Count: 3}) {
+	if metrics := require.Value(trainer.ComputeMetrics(origin)); len(metrics) != 1 ||
+		metrics["residual"] != (api.MetricValue{Sum: -6, Count: 3}) {
 		t.Errorf("metrics = %v", metrics)
 	}
 	for config, expected := range map[string]float32{`{}`: 4.5, `[1]`: 4.5, `{"learning_rate":1}`: 9, `{"epoch_count":2}`: 5.875} {
@@ -78,7 +79,8 @@ func TestGraphTrainerWeighsBatchesByTheirExamples(t *testing.T) {
 		expect("weight for "+config, trained["weight"][0], expected)
 	}
 	for config, expected := range map[string]string{
-		`{"learning_rate":"1"}`: "learning_rate", `{"learning_rate":-1}`: "learning_rate", `{"epoch_count":0}`: "epoch_count", `{"epoch_count":1.5}`: "epoch_count",
+		`{"learning_rate":"1"}`: "learning_rate", `{"learning_rate":-1}`: "learning_rate",
+		`{"epoch_count":0}`: "epoch_count", `{"epoch_count":1.5}`: "epoch_count",
 	} {
 		_, err := trainer.Train(origin.Clone(), json.RawMessage(config))
 		require.ErrorContains(t, err, expected)
@@ -86,7 +88,9 @@ func TestGraphTrainerWeighsBatchesByTheirExamples(t *testing.T) {
 }
 
 func TestGraphTrainerWithoutExamplesHasNoGradientAndNoLoss(t *testing.T) {
-	trainer := newMeanTrainer(GraphLearner{Runner: runnerFunc(runMeanGraph), TrainingBatches: []Batch{{"0": newVector(float32(math.NaN()))}}})
+	trainer := newMeanTrainer(GraphLearner{
+		Runner: runnerFunc(runMeanGraph), TrainingBatches: []Batch{{"0": newVector(float32(math.NaN()))}},
+	})
 	parameters := Parameters{"weight": {0}}
 	gradient, loss := require.Value(trainer.ComputeGradient(parameters)), require.Value(trainer.ComputeLoss(parameters))
 	if gradient != nil || !math.IsNaN(float64(loss)) || trainer.Evaluate != nil {
@@ -107,7 +111,8 @@ func TestGraphTrainerNamesAnInvalidTensor(t *testing.T) {
 			change(batch, outputs)
 			return outputs, err
 		})
-		_, err := newMeanTrainer(GraphLearner{Runner: runner, TrainingBatches: []Batch{batch, batch}}).ComputeGradient(Parameters{"weight": {0}})
+		_, err := newMeanTrainer(GraphLearner{Runner: runner, TrainingBatches: []Batch{batch, batch}}).ComputeGradient(
+			Parameters{"weight": {0}})
 		require.ErrorContains(t, err, expected)
 	}
 }

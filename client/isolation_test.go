@@ -37,7 +37,8 @@ func TestRoundSharesNoMemoryWithApplication(t *testing.T) {
 			},
 			LocalModel: local,
 		}))
-		require.True(h, reflect.DeepEqual(round.Best, initial) && reflect.DeepEqual(local, initial), "Evaluate changed Round.Best or LocalModel")
+		require.True(h, reflect.DeepEqual(round.Best, initial) && reflect.DeepEqual(local, initial),
+			"Evaluate changed Round.Best or LocalModel")
 		clearParameters(round.Best)
 		require.True(h, reflect.DeepEqual(round.Assignment.Parameters, initial), "Round.Best shares the memory of Assignment.Parameters")
 		require.True(h, string(round.Assignment.ClientConfig) == config, "Train changed Assignment.ClientConfig")

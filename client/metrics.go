@@ -43,7 +43,8 @@ func (c *Client) reportOutcome(ctx context.Context, ticket string, computeMetric
 	r.header.Set("Content-Type", jsonContentType)
 	r.body, _ = json.Marshal(report) // Every sum is finite.
 	r.isSingleAttempt = true
-	if refusal := c.cluster.sender.send(ctx, r); HasCode(refusal, api.CodeInvalidMetadata) || HasCode(refusal, api.CodeBodyTooLarge) {
+	if refusal := c.cluster.sender.sendRequest(ctx, r); HasCode(refusal, api.CodeInvalidMetadata) ||
+		HasCode(refusal, api.CodeBodyTooLarge) {
 		return refusal
 	}
 	return err

@@ -114,7 +114,8 @@ func (c *Client) readModel(ctx context.Context, reply *http.Response, group uint
 	}
 	var body partialBody
 	err = body.readReply(reply, c.cluster.computeMaxModelBytes())
-	if path := reply.Header.Get(api.HeaderModelURL); (err != nil || reply.StatusCode == http.StatusNoContent) && strings.HasPrefix(path, api.ModelsPath) {
+	if path := reply.Header.Get(api.HeaderModelURL); (err != nil || reply.StatusCode == http.StatusNoContent) &&
+		strings.HasPrefix(path, api.ModelsPath) {
 		err = c.downloadModelBody(ctx, path, body, decode)
 	} else if err == nil {
 		err = decode(body.data)

@@ -58,7 +58,9 @@ func TestClientOnRealNode(t *testing.T) {
 		if require.Value(device.CheckIn(ctx, signature)).Parameters["w"][0] != 0 || cluster.GetReference().Parameters["w"][0] != 0 {
 			t.Error("training modified a cached model")
 		}
-		receipt := require.Value(device.Upload(ctx, assignment, client.Update{Trained: assignment.Parameters, Signature: signature, ExampleCount: 1}))
+		receipt := require.Value(device.Upload(ctx, assignment, client.Update{
+			Trained: assignment.Parameters, Signature: signature, ExampleCount: 1,
+		}))
 		require.Value(admin.Flush(ctx, api.FlushRequest{}))
 		model := require.Value(admin.ExportWorkingModel(ctx, receipt.Group))
 		if values := require.Value(client.DecodeParameters(cluster.GetTask(), model.Body))["w"]; values[0] <= 0 {
@@ -85,7 +87,9 @@ func TestClientOnRealNode(t *testing.T) {
 	})
 	t.Run("loss out of range", func(t *testing.T) {
 		for _, loss := range []float32{2e6, float32(math.Inf(1)), float32(math.NaN())} {
-			update := client.Update{Delta: client.Parameters{"w": {1, 0}}, Signature: signature, ExampleCount: 1, ServedLoss: &loss, LocalLoss: &loss}
+			update := client.Update{
+				Delta: client.Parameters{"w": {1, 0}}, Signature: signature, ExampleCount: 1, ServedLoss: &loss, LocalLoss: &loss,
+			}
 			if _, err := device.Upload(ctx, require.Value(device.CheckIn(ctx, signature)), update); err != nil {
 				t.Errorf("loss %v: %v", loss, err)
 			}
@@ -104,7 +108,8 @@ func TestClientOnRealNode(t *testing.T) {
 		}
 	})
 	t.Run("truncated task file", func(t *testing.T) {
-		if _, err := admin.CreateTask(ctx, definition[:len(definition)-1]); !client.HasCode(err, api.CodeTruncatedBody) || strings.Contains(err.Error(), "retry timeout") {
+		if _, err := admin.CreateTask(ctx, definition[:len(definition)-1]); !client.HasCode(err, api.CodeTruncatedBody) ||
+			strings.Contains(err.Error(), "retry timeout") {
 			t.Errorf("error = %v, expected truncated_body without retries", err)
 		}
 	})

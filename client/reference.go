@@ -29,9 +29,11 @@ func (b immutableBody) getCacheKey() string { return "verified" + b.path }
 const omitExternalQuery = "?" + api.ExternalParameter + "=" + api.FrozenOmit
 
 var (
-	referenceBody = immutableBody{referenceFileName, taskPath + "/reference?form=compact", "&compression=" + api.CompressionPlanes, task.ExpandReference}
-	frozenBody    = immutableBody{fileName: frozenFileName, path: taskPath + "/frozen"}
-	graphBody     = immutableBody{fileName: graphFileName, path: taskPath + "/graph"}
+	referenceBody = immutableBody{
+		referenceFileName, taskPath + "/reference?form=compact", "&compression=" + api.CompressionPlanes, task.ExpandReference,
+	}
+	frozenBody = immutableBody{fileName: frozenFileName, path: taskPath + "/frozen"}
+	graphBody  = immutableBody{fileName: graphFileName, path: taskPath + "/graph"}
 )
 
 // loadReference sets the reference model, its frozen tensors and the sketches.

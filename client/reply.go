@@ -67,7 +67,9 @@ func classifyFailure(err error) failureClass {
 	if !isReply {
 		_, isLocal := errors.AsType[permanentError](err)
 		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-		return failureClass{isPermanent: isLocal, isMisconfigured: isUntrusted || errors.Is(err, http.ErrSchemeMismatch), downTime: minDownTime}
+		return failureClass{
+			isPermanent: isLocal, isMisconfigured: isUntrusted || errors.Is(err, http.ErrSchemeMismatch), downTime: minDownTime,
+		}
 	}
 	switch {
 	case convertRefusal(err).Deferral != "":

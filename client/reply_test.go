@@ -49,5 +49,5 @@ func TestRequestIsResentAfterHeaderTimeout(t *testing.T) {
 	defer server.Close()
 	s := require.Value(newSender(Options{Endpoints: []string{server.URL}}))
 	defer s.close()
-	require.NoError(t, s.send(t.Context(), request{method: http.MethodPut, path: "/"}))
+	require.NoError(t, s.sendRequest(t.Context(), request{method: http.MethodPut, path: "/"}))
 }

@@ -64,7 +64,7 @@ func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) 
 	r := roundRunner{Client: c, trainer: trainer}
 	r.all, r.heldOut = c.cluster.newLossCaches(trainer.ComputeLoss, trainer.Evaluate)
 	var err error
-	if r.answer, err = c.ask(ctx, r.heldOut); err != nil {
+	if r.answer, err = c.askToTrain(ctx, r.heldOut); err != nil {
 		return nil, err
 	}
 	if r.answer.Deferral != "" && !r.answer.IsRefreshRequired {

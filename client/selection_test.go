@@ -34,7 +34,9 @@ type fakeHost struct {
 
 func newFakeHost(stateDirectory string) *fakeHost {
 	h := &fakeHost{files: map[string][]byte{}}
-	h.options = SelectOptions{BaseURL: "https://cdn.test/keyboard/", StateDirectory: stateDirectory, Locale: "de_CH_1996", HTTPClient: &http.Client{Transport: h}}
+	h.options = SelectOptions{
+		BaseURL: "https://cdn.test/keyboard/", StateDirectory: stateDirectory, Locale: "de_CH_1996", HTTPClient: &http.Client{Transport: h},
+	}
 	h.manifest = api.Manifest{
 		FormatVersion: api.ManifestFormatVersion, TaskID: "task", Sequence: 1, Initial: h.addModel(10),
 		Tensors: []api.TensorSchema{{Name: "loss", DType: "F32", Shape: []int{1}, Trainable: true}},
@@ -166,10 +168,12 @@ func TestSelectModelReplacesDamagedFiles(t *testing.T) {
 
 func TestSelectModelRefusesInvalidManifest(t *testing.T) {
 	for expected, change := range map[string]func(*api.Manifest){
-		"format_version is 2":               func(m *api.Manifest) { m.FormatVersion = 2 },
-		"64 lowercase":                      func(m *api.Manifest) { m.Initial.SHA256 = "../state" },
-		`frozen tensor "base"`:              func(m *api.Manifest) { m.Tensors = append(m.Tensors, api.TensorSchema{Name: "base"}) },
-		`external tensor "base" is missing`: func(m *api.Manifest) { m.Tensors = append(m.Tensors, api.TensorSchema{Name: "base", SHA256: "00"}) },
+		"format_version is 2":  func(m *api.Manifest) { m.FormatVersion = 2 },
+		"64 lowercase":         func(m *api.Manifest) { m.Initial.SHA256 = "../state" },
+		`frozen tensor "base"`: func(m *api.Manifest) { m.Tensors = append(m.Tensors, api.TensorSchema{Name: "base"}) },
+		`external tensor "base" is missing`: func(m *api.Manifest) {
+			m.Tensors = append(m.Tensors, api.TensorSchema{Name: "base", SHA256: "00"})
+		},
 	} {
 		h := newFakeHost(t.TempDir())
 		change(&h.manifest)
@@ -184,7 +188,8 @@ func TestExternalTensorIsFoundUnderItsAlias(t *testing.T) {
 		Name: "embedding", DType: base.DType, Shape: base.Shape, Aliases: []string{"head", "output"}, SHA256: api.ComputeSHA256(base.Data),
 	})
 	h.options.ExternalTensors = map[string]Tensor{"head": base}
-	if frozen := require.Value(SelectModel(t.Context(), h.options, getModelLoss)).Frozen; !bytes.Equal(frozen["embedding"].Data, base.Data) {
+	if frozen := require.Value(SelectModel(t.Context(), h.options,
+		getModelLoss)).Frozen; !bytes.Equal(frozen["embedding"].Data, base.Data) {
 		t.Errorf("the frozen tensors are %v", frozen)
 	}
 }

@@ -87,12 +87,12 @@ func (s *sender) close() {
 	}
 }
 
-// send repeats an idempotent request until it succeeds, fails permanently or times out.
+// sendRequest repeats an idempotent request until it succeeds, fails permanently or times out.
 //
 // After a node's failure the next attempt goes at once to a node that is up. That cannot become
 // a retry storm, because each such failure marks one more node down for all callers. In every
 // other case it waits for Retry-After, or an exponential backoff.
-func (s *sender) send(ctx context.Context, r request) error {
+func (s *sender) sendRequest(ctx context.Context, r request) error {
 	deadline := time.Now().Add(s.options.RetryTimeout)
 	if r.affinity == nil {
 		r.affinity = new(atomic.Pointer[endpoint])
@@ -162,7 +162,8 @@ func (s *sender) sendAttempt(ctx context.Context, node *endpoint, r request, fir
 func (s *sender) sendWatched(ctx context.Context, node *endpoint, r request, firstProbeDelay time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	watchdog := startWatchdog(max(s.options.AttemptTimeout, r.minAttemptTimeout), firstProbeDelay, func() bool { return s.pool.confirmFailure(ctx, node) }, cancel)
+	watchdog := startWatchdog(max(s.options.AttemptTimeout, r.minAttemptTimeout),
+		firstProbeDelay, func() bool { return s.pool.confirmFailure(ctx, node) }, cancel)
 	defer watchdog.stopTimers()
 	outgoing, err := buildRequest(withCoalescing(ctx), node, r, nil)
 	if err != nil {
@@ -244,7 +245,9 @@ func (s *sender) sendTo(node *endpoint, r request, outgoing *http.Request) error
 	}
 	// net/http follows a 301, 302 or 303 with a GET, whose reply is not the outcome of r.
 	if final := reply.Request; final != nil && final.Method != r.method {
-		return permanentError{fmt.Errorf("a redirect to %s changed the method to %s; expected status 307 or 308", final.URL.Redacted(), final.Method)}
+		return permanentError{
+			fmt.Errorf("a redirect to %s changed the method to %s; expected status 307 or 308", final.URL.Redacted(), final.Method),
+		}
 	}
 	isRangePastEnd := reply.StatusCode == http.StatusRequestedRangeNotSatisfiable && outgoing.Header.Get("Range") != ""
 	if reply.StatusCode/100 != 2 && !isRangePastEnd {
@@ -258,6 +261,6 @@ func (s *sender) sendTo(node *endpoint, r request, outgoing *http.Request) error
 
 func sendJSON[Reply any](ctx context.Context, s *sender, r request) (reply Reply, err error) {
 	r.readReply = decodeJSONInto(&reply)
-	err = s.send(ctx, r)
+	err = s.sendRequest(ctx, r)
 	return reply, err
 }

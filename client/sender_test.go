@@ -124,7 +124,8 @@ func TestRetriesBackOffAndEnd(t *testing.T) {
 		h.setFault("", -1, resetConnection)
 		start := time.Now()
 		_, err := h.newClient(nil).CheckIn(h.Context(), nil)
-		if count := len(h.findRequests("checkins")); !errors.Is(err, errConnectionReset) || time.Since(start) > 30*time.Second || count < 10 || count > 30 {
+		if count := len(h.findRequests("checkins")); !errors.Is(err, errConnectionReset) ||
+			time.Since(start) > 30*time.Second || count < 10 || count > 30 {
 			h.Errorf("error = %v after %v and %d attempts", err, time.Since(start), count)
 		}
 		ctx, cancel := context.WithTimeout(h.Context(), time.Second)
@@ -147,7 +148,8 @@ func TestOperationAvoidsPausedNodesAndIsNeverRepeated(t *testing.T) {
 			return errConnectionReset
 		})
 		_, err := h.admin.Operate(h.Context(), api.Operation{Type: api.EventSplit, Group: 1})
-		if requests := h.findRequests("operations"); !errors.Is(err, errConnectionReset) || len(requests) != 1 || requests[0].Header.Get("Authorization") != "Bearer admin-token" {
+		if requests := h.findRequests("operations"); !errors.Is(err, errConnectionReset) ||
+			len(requests) != 1 || requests[0].Header.Get("Authorization") != "Bearer admin-token" {
 			h.Errorf("error = %v after %d requests", err, len(requests))
 		}
 	})
@@ -268,7 +270,9 @@ func TestPermanentErrorIsNotRetried(t *testing.T) {
 }
 
 func TestProxyRefusalIsNotRetried(t *testing.T) {
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusProxyAuthRequired) }))
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusProxyAuthRequired)
+	}))
 	defer proxy.Close()
 	transport := NewTransport(nil)
 	transport.Proxy = http.ProxyURL(require.Value(url.Parse(proxy.URL)))

@@ -33,7 +33,8 @@ func newPipeAdmin(t *testing.T, writeReply func(io.Writer)) *Admin {
 		})
 		return clientSide, nil
 	}}
-	admin := require.Value(NewAdmin(Options{Endpoints: []string{"http://node.invalid"}, HTTPClient: &http.Client{Transport: transport}}, ""))
+	admin := require.Value(
+		NewAdmin(Options{Endpoints: []string{"http://node.invalid"}, HTTPClient: &http.Client{Transport: transport}}, ""))
 	t.Cleanup(admin.Close)
 	return admin
 }
@@ -55,7 +56,8 @@ func TestErasureErrorNamesStalledTask(t *testing.T) {
 		eraseClient := func(replyDelay time.Duration) error {
 			return newPipeAdmin(t, func(w io.Writer) {
 				time.Sleep(replyDelay)
-				fmt.Fprintf(w, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Type: application/problem+json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+				fmt.Fprintf(w,
+					"HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Type: application/problem+json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 			}).EraseClient(t.Context(), "alice")
 		}
 		require.ErrorContains(t, eraseClient(30*time.Second), "emoji")

@@ -49,7 +49,8 @@ func TestSignatureAfterChangeOfCacheFile(t *testing.T) {
 		content := require.Value(os.ReadFile(path))
 		require.NoError(h, os.WriteFile(path, make([]byte, len(content)), 0o600))
 		_, err := h.cluster.ComputeSignature(gradient)
-		require.True(h, errors.Is(err, errReferenceModified), "the error is %v for an overwritten file, expected %v", err, errReferenceModified)
+		require.True(h, errors.Is(err, errReferenceModified),
+			"the error is %v for an overwritten file, expected %v", err, errReferenceModified)
 
 		require.NoError(h, os.WriteFile(path, content, 0o600))
 		require.NoError(h, os.RemoveAll(h.options.CacheDirectory))

@@ -58,7 +58,9 @@ func checkProxyReply(_ context.Context, proxy *url.URL, _ *http.Request, reply *
 	if reply.StatusCode == http.StatusOK {
 		return nil
 	}
-	return &statusError{status: reply.StatusCode, cause: fmt.Errorf("proxy %s refused CONNECT with status %d", proxy.Host, reply.StatusCode)}
+	return &statusError{
+		status: reply.StatusCode, cause: fmt.Errorf("proxy %s refused CONNECT with status %d", proxy.Host, reply.StatusCode),
+	}
 }
 
 // checkEncryption refuses to send a token, or a request that began over TLS, unencrypted to another machine.
@@ -66,7 +68,9 @@ func checkProxyReply(_ context.Context, proxy *url.URL, _ *http.Request, reply *
 func checkEncryption(outgoing *http.Request, via []*http.Request) error {
 	isConfidential := outgoing.Header.Get("Authorization") != "" || len(via) > 0 && via[0].URL.Scheme == "https"
 	if isConfidential && outgoing.URL.Scheme != "https" && !loopback.IsHost(outgoing.URL.Hostname()) {
-		return permanentError{fmt.Errorf("host %q requires https://: credentials are sent over http:// only to a loopback address", outgoing.URL.Host)}
+		return permanentError{
+			fmt.Errorf("host %q requires https://: credentials are sent over http:// only to a loopback address", outgoing.URL.Host),
+		}
 	}
 	return nil
 }

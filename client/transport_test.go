@@ -91,7 +91,7 @@ func TestRequestOverTLSTakesOneWrite(t *testing.T) {
 			writeCount.Store(0)
 			body := bytes.Repeat([]byte{byte(index)}, size)
 			var echoed []byte
-			require.NoError(t, s.send(t.Context(), request{method: http.MethodPut, path: "/", body: body, readReply: func(reply *http.Response) (err error) {
+			require.NoError(t, s.sendRequest(t.Context(), request{method: http.MethodPut, path: "/", body: body, readReply: func(reply *http.Response) (err error) {
 				echoed, err = io.ReadAll(reply.Body)
 				return err
 			}}))
@@ -132,7 +132,7 @@ func TestCancellationInterruptsBlockedRequestOverTLS(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		startTime := time.Now()
-		err := s.send(ctx, request{method: http.MethodPut, path: "/", body: make([]byte, 70_000)})
+		err := s.sendRequest(ctx, request{method: http.MethodPut, path: "/", body: make([]byte, 70_000)})
 		if elapsed := time.Since(startTime); !errors.Is(err, context.DeadlineExceeded) || elapsed != time.Second {
 			t.Errorf("send returned %v after %v, expected the timeout of 1s", err, elapsed)
 		}

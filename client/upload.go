@@ -137,7 +137,7 @@ func (c *Client) putUpdate(ctx context.Context, isResumed bool) (receipt api.Rec
 		}
 		return nil
 	}
-	err = c.cluster.sender.send(ctx, r)
+	err = c.cluster.sender.sendRequest(ctx, r)
 	return receipt, err
 }
 

@@ -46,11 +46,15 @@ func TestSlowLinkCompletesInOneAttempt(t *testing.T) {
 				if _, err := io.Copy(io.Discard, throttledReader{r.Context(), buffered}); err != nil {
 					return nil, err
 				}
-				return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(throttledReader{r.Context(), bytes.NewReader(body)})}, nil
+				return &http.Response{
+					StatusCode: http.StatusOK, Body: io.NopCloser(throttledReader{r.Context(), bytes.NewReader(body)}),
+				}, nil
 			})
-			s := require.Value(newSender(Options{Endpoints: []string{"https://a.test", "https://b.test", "https://c.test"}, HTTPClient: &http.Client{Transport: transport}}))
+			s := require.Value(newSender(Options{
+				Endpoints: []string{"https://a.test", "https://b.test", "https://c.test"}, HTTPClient: &http.Client{Transport: transport},
+			}))
 			defer s.close()
-			err := s.send(t.Context(), request{method: http.MethodPut, path: "/", body: body, readReply: func(reply *http.Response) error {
+			err := s.sendRequest(t.Context(), request{method: http.MethodPut, path: "/", body: body, readReply: func(reply *http.Response) error {
 				_, err := io.CopyN(io.Discard, reply.Body, int64(len(body)))
 				return err
 			}})
@@ -80,9 +84,11 @@ func countUploadsAfterLostProbes(t *testing.T, lostCount int32) int32 {
 			}
 			return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 		})
-		s := require.Value(newSender(Options{Endpoints: []string{"https://a.test", "https://b.test"}, HTTPClient: &http.Client{Transport: transport}}))
+		s := require.Value(newSender(Options{
+			Endpoints: []string{"https://a.test", "https://b.test"}, HTTPClient: &http.Client{Transport: transport},
+		}))
 		defer s.close()
-		require.NoError(t, s.send(t.Context(), request{method: http.MethodPut, path: "/", body: []byte{1}}))
+		require.NoError(t, s.sendRequest(t.Context(), request{method: http.MethodPut, path: "/", body: []byte{1}}))
 	})
 	return uploadCount.Load()
 }

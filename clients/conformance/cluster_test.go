@@ -34,7 +34,8 @@ type cluster struct {
 // startCluster checks, when the test ends, that the cluster has applied one update for each receipt.
 func startCluster(t *testing.T, executable string, nodeCount, rowCount int) *cluster {
 	c := &cluster{Cluster: clustertest.Start(t, localcluster.Options{NodeCount: nodeCount, Secure: true, Executable: executable})}
-	c.admin = require.Value(client.NewAdmin(client.Options{Endpoints: c.GetEndpoints(), RootCAs: c.Credentials.RootCAs}, c.Credentials.AdminToken))
+	c.admin = require.Value(client.NewAdmin(client.Options{Endpoints: c.GetEndpoints(), RootCAs: c.Credentials.RootCAs},
+		c.Credentials.AdminToken))
 	t.Cleanup(c.admin.Close)
 	definition := require.Value(client.EncodeTask(client.TaskSpec{
 		Parameters: client.Parameters{"w": tensor.DrawNormal(rand.New(rand.NewPCG(1, 1)), rowCount*rowLength, 0.1)},

@@ -58,7 +58,9 @@ var suites = map[string]struct {
 		"slow_link":            checkSlowLink,
 		"interrupted_download": checkInterruptedDownload,
 	}},
-	"packed_model": {nodeCount: 1, rowCount: 4096, isSequential: true, scenarios: map[string]scenario{"differences": checkPackedDifferences}},
+	"packed_model": {nodeCount: 1, rowCount: 4096, isSequential: true, scenarios: map[string]scenario{
+		"differences": checkPackedDifferences,
+	}},
 	// No scenario uploads to this cluster, so its models never change.
 	"constant_model": {nodeCount: 1, rowCount: 1024, scenarios: map[string]scenario{
 		"malformed_model":      checkMalformedModel,

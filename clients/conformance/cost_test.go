@@ -57,7 +57,8 @@ func TestJavaHeap(t *testing.T) {
 	for _, collector := range []string{"G1", "Serial"} {
 		t.Run(collector, func(t *testing.T) {
 			t.Parallel()
-			d := newDevice(t, startCluster(t, executable, 1, largeRowCount), replaceJVMOptions(slices.Clone(command), "-Xmx96m", "-XX:+Use"+collector+"GC"))
+			d := newDevice(t, startCluster(t, executable, 1, largeRowCount),
+				replaceJVMOptions(slices.Clone(command), "-Xmx96m", "-XX:+Use"+collector+"GC"))
 			d.measureRounds(3, 2)
 			d.requireDownload(api.ModelsPath, true)
 		})

@@ -21,7 +21,8 @@ func checkTokenProtection(t *testing.T, d *device) {
 	}
 	d.checkIn()
 
-	d.injectFaults(kindUpload, addHeader("Retry-After", "3600", addHeader("Location", unencryptedURL, sendText(http.StatusTemporaryRedirect, ""))))
+	d.injectFaults(kindUpload,
+		addHeader("Retry-After", "3600", addHeader("Location", unencryptedURL, sendText(http.StatusTemporaryRedirect, ""))))
 	d.requireError(upload, "")
 	d.requireReceipt(resume, 1)
 }

@@ -31,5 +31,6 @@ func checkDamagedVersionFloor(t *testing.T, d *device) {
 	d.injectFaults(kindCheckIn)
 	d.sendCommand("check_in")
 	reply := d.readReply()
-	require.True(t, strings.HasPrefix(reply, "error") && strings.Contains(reply, path), "the reply is %q after version %d, expected an error that names the file", reply, floor)
+	require.True(t, strings.HasPrefix(reply, "error") && strings.Contains(reply, path),
+		"the reply is %q after version %d, expected an error that names the file", reply, floor)
 }

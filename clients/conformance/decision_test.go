@@ -163,7 +163,8 @@ func checkPersonalModel(_ *testing.T, d *device) {
 	g.offerModel("2")
 	g.requireDecision("served", 2, 1, 2, 3)
 
-	g.offerModel("2", api.HeaderTrainingURL, api.ModelsPath+"offset4", api.HeaderHeadURL, api.ModelsPath+"offset3", api.HeaderHeadEntry, "3")
+	g.offerModel("2", api.HeaderTrainingURL, api.ModelsPath+"offset4",
+		api.HeaderHeadURL, api.ModelsPath+"offset3", api.HeaderHeadEntry, "3")
 	g.requireDecision("fine_tuned", 5, 1, 5, 5)
 	g.requireModelAfterRestart(5)
 
@@ -208,7 +209,8 @@ func checkDeviceRuleOnNode(t *testing.T, d *device) {
 	trainPeer()
 	require.Value(admin.Replace(t.Context(), &backup))
 	restoredValue := readValue(peer, "decide 5 0")
-	require.True(t, math.Abs(restoredValue-g.initialValue) < 1e-4, "w[0] is %g after the restore, expected %g", restoredValue, g.initialValue)
+	require.True(t, math.Abs(restoredValue-g.initialValue) < 1e-4,
+		"w[0] is %g after the restore, expected %g", restoredValue, g.initialValue)
 	trainPeer()
 	g.requireDecision("incumbent", 0, 0, 0)
 

@@ -101,7 +101,9 @@ func (d *device) startDriver() {
 		fmt.Sprint(d.requestTimeout.Milliseconds()), fmt.Sprint(d.retryTimeout.Milliseconds()), fmt.Sprint(d.usesModelURLs), d.taskName,
 	})
 	d.process = exec.Command(arguments[0], arguments[1:]...)
-	d.process.Env = append([]string{"PYTHONPATH=" + pythonSourceDirectory, "OPENBLAS_NUM_THREADS=1", "GORACE=atexit_sleep_ms=0 " + os.Getenv("GORACE")}, d.environment...)
+	d.process.Env = append([]string{
+		"PYTHONPATH=" + pythonSourceDirectory, "OPENBLAS_NUM_THREADS=1", "GORACE=atexit_sleep_ms=0 " + os.Getenv("GORACE"),
+	}, d.environment...)
 	d.process.Stderr = d.t.Output()
 	d.input, d.output = require.Value(d.process.StdinPipe()), bufio.NewScanner(require.Value(d.process.StdoutPipe()))
 	require.NoError(d.t, d.process.Start())

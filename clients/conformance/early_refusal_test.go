@@ -40,7 +40,8 @@ func checkRefusedTunnel(t *testing.T, d *device) {
 		connectCount.Store(0)
 		finalStatus.Store(status)
 		d.requireError("check_in", text)
-		require.True(t, connectCount.Load() >= 2, "status %d: the client sent %d CONNECT requests, expected a retry", status, connectCount.Load())
+		require.True(t, connectCount.Load() >= 2,
+			"status %d: the client sent %d CONNECT requests, expected a retry", status, connectCount.Load())
 	}
 }
 

@@ -44,7 +44,9 @@ func (d *device) advanceCandidate(t *testing.T) {
 	delta := client.Parameters{"w": tensor.DrawNormal(rand.New(rand.NewPCG(2, 2)), d.cluster.task.ParameterCount, 0.05)}
 	for range 8 {
 		peer, signature, assignment := d.checkInPeer(t, func(client.Parameters) (float32, error) { return float32(math.NaN()), nil })
-		require.Value(peer.Upload(t.Context(), assignment, client.Update{Delta: delta, Signature: signature, ExampleCount: 1, ServedLoss: new(float32(1)), LocalLoss: new(float32(1))}))
+		require.Value(peer.Upload(t.Context(), assignment, client.Update{
+			Delta: delta, Signature: signature, ExampleCount: 1, ServedLoss: new(float32(1)), LocalLoss: new(float32(1)),
+		}))
 		d.cluster.receiptCount.Add(1)
 	}
 	require.Value(d.cluster.admin.Flush(t.Context(), api.FlushRequest{}))
@@ -134,12 +136,14 @@ func checkFailedEvaluation(t *testing.T, d *device) {
 		d.injectFaults(kindCheckIn, requestEvaluation(test.header, test.url), removeEvaluationOffer)
 		d.checkInAndEvaluate(test.nanIndex)
 		if checkInCount, reportCount := len(d.listPosts("checkins")), len(d.listPosts("evaluations")); checkInCount < test.minCheckInCount || reportCount != test.reportCount {
-			t.Errorf("%s: the client sent %d check-ins and %d reports, expected at least %d and exactly %d", name, checkInCount, reportCount, test.minCheckInCount, test.reportCount)
+			t.Errorf("%s: the client sent %d check-ins and %d reports, expected at least %d and exactly %d",
+				name, checkInCount, reportCount, test.minCheckInCount, test.reportCount)
 		}
 	}
 }
 
-// checkEvaluationAfterUpload requires one more check-in only if the receipt asks an evaluator for it. Its refusal must not hide the receipt.
+// checkEvaluationAfterUpload requires one more check-in only if the receipt asks an evaluator for it.
+// Its refusal must not hide the receipt.
 func checkEvaluationAfterUpload(t *testing.T, d *device) {
 	for _, test := range []struct {
 		isEvaluator   bool
@@ -154,7 +158,8 @@ func checkEvaluationAfterUpload(t *testing.T, d *device) {
 		d.injectFaults(kindCheckIn, sendProblem(api.CodeInvalidRequest))
 		d.injectPersistentFault(kindUpload, addHeader(api.HeaderEvaluate, test.header, removeEvaluationOffer))
 		d.sendCommand(upload)
-		if reply, count := d.readReply(), len(d.listPosts("checkins")); !strings.HasPrefix(reply, "receipt") || count != test.expectedCount {
+		if reply, count := d.readReply(), len(d.listPosts("checkins")); !strings.HasPrefix(reply, "receipt") ||
+			count != test.expectedCount {
 			t.Errorf("%+v: the reply is %q after %d check-ins", test, reply, count)
 		}
 	}

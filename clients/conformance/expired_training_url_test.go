@@ -46,5 +46,6 @@ func checkTrainingURLAlwaysExpires(t *testing.T, d *device) {
 		replayReply(reply)(w, r, node)
 	})
 	d.checkInAndEvaluate(noNaN)
-	require.True(t, downloadCount.Load() == expectedCheckInCount, "the client sent %d check-ins, expected 2 with an offer and 1 without", downloadCount.Load())
+	require.True(t, downloadCount.Load() == expectedCheckInCount,
+		"the client sent %d check-ins, expected 2 with an offer and 1 without", downloadCount.Load())
 }

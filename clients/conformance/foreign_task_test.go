@@ -18,14 +18,17 @@ import (
 // createForeignTask returns a fault that answers from a new task with the default task's schema and other values.
 func createForeignTask(t *testing.T, c *cluster) fault {
 	name := strings.ToLower(rand.Text())
-	admin := require.Value(client.NewAdmin(client.Options{Endpoints: c.GetEndpoints(), Task: name, RootCAs: c.Credentials.RootCAs}, c.Credentials.AdminToken))
+	admin := require.Value(
+		client.NewAdmin(client.Options{Endpoints: c.GetEndpoints(), Task: name, RootCAs: c.Credentials.RootCAs}, c.Credentials.AdminToken))
 	t.Cleanup(admin.Close)
 	t.Cleanup(func() { require.NoError(t, admin.DeleteTask(context.Background(), name)) })
 	created := require.Value(admin.CreateTask(t.Context(), require.Value(client.EncodeTask(client.TaskSpec{
 		Parameters: client.Parameters{"w": slices.Repeat([]float32{5}, c.task.ParameterCount)},
 		Shapes:     map[string][]int{"w": {c.task.ParameterCount / rowLength, rowLength}},
-		Frozen:     map[string]client.Tensor{"vocabulary": {DType: "U8", Shape: []int{len(frozenData)}, Data: []byte(strings.ToUpper(frozenData))}},
-		Options:    api.TaskOptions{SignatureSize: c.task.SignatureSize},
+		Frozen: map[string]client.Tensor{
+			"vocabulary": {DType: "U8", Shape: []int{len(frozenData)}, Data: []byte(strings.ToUpper(frozenData))},
+		},
+		Options: api.TaskOptions{SignatureSize: c.task.SignatureSize},
 	}))))
 	return func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		r.URL = require.Value(r.URL.Parse(api.FormatTaskURL("", name) + r.URL.RequestURI()))
@@ -45,7 +48,8 @@ func checkForeignBody(t *testing.T, d *device) {
 		}
 	})
 	d.requireExactSignature()
-	if attempts := slices.DeleteFunc(d.listAttempts(kindDownload), func(a attempt) bool { return a.URL.Path != "/v1/task/frozen" }); len(attempts) < 2 {
+	if attempts := slices.DeleteFunc(d.listAttempts(kindDownload),
+		func(a attempt) bool { return a.URL.Path != "/v1/task/frozen" }); len(attempts) < 2 {
 		t.Error("the client accepted the frozen tensors of another task")
 	}
 	d.injectFaults(kindCheckIn, sendForeignReply)

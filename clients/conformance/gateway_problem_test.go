@@ -34,7 +34,8 @@ func (d *device) isUpdateKept(status int, document string) bool {
 }
 
 func checkGatewayUnauthorized(t *testing.T, d *device) {
-	isKept := d.isUpdateKept(http.StatusUnauthorized, `{"status":401,"code":"gateway_session_expired","title":"Unauthorized","detail":"expired"}`)
+	isKept := d.isUpdateKept(http.StatusUnauthorized,
+		`{"status":401,"code":"gateway_session_expired","title":"Unauthorized","detail":"expired"}`)
 	require.True(t, isKept, "the client dropped its update after a gateway's 401")
 }
 
@@ -44,7 +45,8 @@ func checkGatewayBodyLimit(t *testing.T, d *device) {
 }
 
 func checkGatewayRateLimit(t *testing.T, d *device) {
-	isKept := d.isUpdateKept(http.StatusTooManyRequests, `{"status":429,"code":"gateway_limit","title":"Too Many Requests","detail":"limit"}`)
+	isKept := d.isUpdateKept(http.StatusTooManyRequests,
+		`{"status":429,"code":"gateway_limit","title":"Too Many Requests","detail":"limit"}`)
 	require.True(t, isKept, "the client dropped its update after a gateway's 429")
 }
 
@@ -63,7 +65,8 @@ func checkErrorTable(t *testing.T, d *device) {
 		}
 	}
 	for _, status := range []int{http.StatusBadRequest, http.StatusForbidden} {
-		require.True(t, d.isUpdateKept(status, fmt.Sprintf(format, status, api.CodeTicketExpired)), "the client dropped its update after a gateway's %d", status)
+		require.True(t, d.isUpdateKept(status, fmt.Sprintf(format, status, api.CodeTicketExpired)),
+			"the client dropped its update after a gateway's %d", status)
 	}
 }
 

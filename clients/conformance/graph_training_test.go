@@ -88,7 +88,8 @@ func runProgram(t *testing.T, arguments ...string) string {
 // trainFleet runs rounds on a new cluster, with the text files of each program. It returns the last round's results by file name.
 func (e *graphExample) trainFleet(t *testing.T, roundCount int, pathsByProgram map[string][]string) map[string]phoneResult {
 	endpoints := clustertest.Start(t, localcluster.Options{NodeCount: 1, Executable: e.executable}).GetEndpoints()
-	runProgram(t, e.executable, "task", "create", e.directory+"/model.safetensors", "--graph", e.directory+"/graph.onnx", "--endpoints", endpoints[0])
+	runProgram(t, e.executable, "task", "create", e.directory+"/model.safetensors",
+		"--graph", e.directory+"/graph.onnx", "--endpoints", endpoints[0])
 	admin := require.Value(client.NewAdmin(client.Options{Endpoints: endpoints}, ""))
 	defer admin.Close()
 	stateDirectory, results := t.TempDir(), map[string]phoneResult{}
@@ -103,7 +104,8 @@ func (e *graphExample) trainFleet(t *testing.T, roundCount int, pathsByProgram m
 				for line := range strings.Lines(output) {
 					var result phoneResult
 					fileName, text, _ := strings.Cut(line, ":")
-					require.Value(fmt.Sscanf(text, " group %d, deploys the %s model, held-out loss %g", &result.group, &result.source, &result.loss))
+					require.Value(fmt.Sscanf(text, " group %d, deploys the %s model, held-out loss %g",
+						&result.group, &result.source, &result.loss))
 					results[fileName] = result
 				}
 			})

@@ -57,7 +57,9 @@ func encodePackedModel(limits []byte, scales []float32, byteCount int) []byte {
 // encodePlainModel fills a tensor of rowCount rows with element.
 func encodePlainModel(dtype tensor.DType, rowCount int, element []byte) []byte {
 	var builder tensor.Builder
-	builder.AddTensor(tensor.Tensor{Name: "w", DType: dtype, Shape: []int{rowCount, rowLength}, Data: bytes.Repeat(element, rowCount*rowLength)})
+	builder.AddTensor(tensor.Tensor{
+		Name: "w", DType: dtype, Shape: []int{rowCount, rowLength}, Data: bytes.Repeat(element, rowCount*rowLength),
+	})
 	return builder.Encode()
 }
 
@@ -139,7 +141,8 @@ func checkMalformedTask(t *testing.T, d *device) {
 	})
 	d.checkIn()
 	for path := range bodies {
-		if attempts := slices.DeleteFunc(d.listAttempts(kindDownload), func(a attempt) bool { return a.URL.Path != path }); len(attempts) < 2 {
+		if attempts := slices.DeleteFunc(d.listAttempts(kindDownload),
+			func(a attempt) bool { return a.URL.Path != path }); len(attempts) < 2 {
 			t.Errorf("the client accepted the malformed body of %s", path)
 		}
 	}

@@ -39,7 +39,8 @@ func checkDivergedRound(t *testing.T, d *device) {
 	for _, step := range []string{"NaN", "1e30"} {
 		d.sendCommand("round " + step)
 		reply := d.readReply()
-		require.True(t, strings.HasPrefix(reply, "error") && strings.Contains(reply, "tensor"), "step %s: the reply is %q, expected an error that names the tensor", step, reply)
+		require.True(t, strings.HasPrefix(reply, "error") && strings.Contains(reply, "tensor"),
+			"step %s: the reply is %q, expected an error that names the tensor", step, reply)
 	}
 	d.requireMaxAttemptCount(kindUpload, 0)
 	newRegistry(d).requireModel("deployed", "deployed %g", 0)

@@ -19,7 +19,8 @@ func checkTaskReplacedByAnotherShape(t *testing.T, d *device) {
 	d.requireError("round 0 3", learnerErrorText)
 	d.killDriver()
 	require.NoError(t, admin.DeleteTask(t.Context(), d.taskName))
-	require.Value(admin.CreateTask(t.Context(), require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {1, 2, 3}}}))))
+	require.Value(admin.CreateTask(t.Context(),
+		require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {1, 2, 3}}}))))
 	d.requireReply("round 0 3", "round 2 0")
 }
 
@@ -27,7 +28,9 @@ func checkTaskReplacedByAnotherShape(t *testing.T, d *device) {
 func checkCorrectedConfig(t *testing.T, d *device) {
 	admin, command := d.createOwnTask(), fmt.Sprint("round 0 ", d.cluster.task.ParameterCount)
 	setConfig := func(config string) {
-		require.Value(admin.Operate(t.Context(), api.Operation{Type: api.EventSettings, Settings: fmt.Appendf(nil, `{"client_config":%s}`, config)}))
+		require.Value(admin.Operate(t.Context(), api.Operation{
+			Type: api.EventSettings, Settings: fmt.Appendf(nil, `{"client_config":%s}`, config),
+		}))
 	}
 	setConfig(`{"unsupported":1}`)
 	d.requireError(command, learnerErrorText)

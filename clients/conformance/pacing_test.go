@@ -224,6 +224,7 @@ func checkSignatureOnlyWithUpload(t *testing.T, d *device) {
 	d.runPacedRound("")
 	uploads := d.listAttempts(kindUpload)
 	for _, checkIn := range d.listPosts("checkins") {
-		require.True(t, len(checkIn.body) == 0 || uploads[len(uploads)-1].arrivalTime.After(checkIn.arrivalTime), "no upload followed a signature")
+		require.True(t, len(checkIn.body) == 0 || uploads[len(uploads)-1].arrivalTime.After(checkIn.arrivalTime),
+			"no upload followed a signature")
 	}
 }

@@ -32,7 +32,8 @@ func (d *device) listReferenceAttempts() []attempt {
 	return slices.DeleteFunc(d.listAttempts(kindDownload), func(a attempt) bool { return a.URL.Path != referencePath })
 }
 
-// checkCompressedReference requires the node's sketch from the compressed form, from the stored one, and from a node that ignores compression.
+// checkCompressedReference requires the node's sketch from the compressed form, from the stored one, and from a node
+// that ignores compression.
 func checkCompressedReference(t *testing.T, d *device) {
 	d.requireExactSignature()
 	d.killDriver()

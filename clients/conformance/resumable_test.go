@@ -94,7 +94,8 @@ func checkRefusedResumption(_ *testing.T, d *device) {
 		addHeader(api.HeaderUploadOffset, r.Header.Get(api.HeaderUploadOffset), mismatch)(w, r, node)
 	}
 	for index, f := range []fault{
-		mismatch, echoOffset, addHeader(api.HeaderUploadOffset, "-1", mismatch), addHeader(api.HeaderUploadOffset, strconv.Itoa(1<<40), mismatch),
+		mismatch, echoOffset, addHeader(api.HeaderUploadOffset, "-1", mismatch),
+		addHeader(api.HeaderUploadOffset, strconv.Itoa(1<<40), mismatch),
 		replaceRequestHeader(api.HeaderUploadOffset, ""), sendProblem(api.CodeMethodNotAllowed), sendText(http.StatusMethodNotAllowed, ""),
 		sendText(http.StatusForbidden, "<html>Blocked</html>"), sendText(http.StatusUnsupportedMediaType, ""),
 	} {

@@ -117,7 +117,10 @@ func listRefusals(codes []api.Code, proxyStatuses []int) map[string]fault {
 func checkFinalRefusals(t *testing.T, d *device) {
 	d.checkIn()
 	refusals := listRefusals(
-		[]api.Code{api.CodeInvalidRequest, api.CodeMalformedBody, api.CodeInvalidTicket, api.CodeTicketExpired, api.CodeBodyTooLarge, api.CodeNaNValue},
+		[]api.Code{
+			api.CodeInvalidRequest, api.CodeMalformedBody, api.CodeInvalidTicket,
+			api.CodeTicketExpired, api.CodeBodyTooLarge, api.CodeNaNValue,
+		},
 		[]int{http.StatusRequestEntityTooLarge})
 	for expectedText, f := range refusals {
 		d.injectFaults(kindUpload, f)

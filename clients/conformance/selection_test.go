@@ -39,7 +39,8 @@ func startStaticHost(d *device) *staticHost {
 	h.manifest = api.Manifest{
 		FormatVersion: api.ManifestFormatVersion, TaskID: "first", Initial: h.writeModel(0),
 		Tensors: []api.TensorSchema{{Name: "w", DType: "F32", Shape: []int{1}, Trainable: true}},
-		Groups:  []api.PublishedGroup{}, Successors: map[uint64]uint64{}, Locales: map[string][]uint64{"": {}}, Withdrawals: []api.Withdrawal{},
+		Groups:  []api.PublishedGroup{}, Successors: map[uint64]uint64{},
+		Locales: map[string][]uint64{"": {}}, Withdrawals: []api.Withdrawal{},
 	}
 	files := http.StripPrefix("/published", http.FileServer(http.Dir(h.directory)))
 	d.injectPersistentFault(kindDownload, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {

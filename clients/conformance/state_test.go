@@ -32,7 +32,8 @@ func (d *device) restoreWithBitFlip(snapshot stateSnapshot, damagedPath string, 
 func checkDamagedState(t *testing.T, d *device) {
 	d.checkIn()
 	// The first refusal keeps the update in the outbox, and each later one drops a restored copy.
-	d.injectFaults(kindUpload, append([]fault{sendProblem(api.CodeTaskNotFound)}, slices.Repeat([]fault{sendProblem(api.CodeTicketExpired)}, 100)...)...)
+	d.injectFaults(kindUpload, append([]fault{sendProblem(api.CodeTaskNotFound)},
+		slices.Repeat([]fault{sendProblem(api.CodeTicketExpired)}, 100)...)...)
 	d.requireError(upload, string(api.CodeTaskNotFound))
 	d.killDriver()
 	snapshot, totalBytes := stateSnapshot{}, 0

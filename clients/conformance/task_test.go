@@ -50,7 +50,8 @@ func checkNamedTask(t *testing.T, d *device) {
 		// The cluster's receiptCount is that of the default task, so this reply bypasses readReply.
 		d.sendCommand(upload)
 		d.output.Scan()
-		if count := require.Value(admin.GetStatus(t.Context())).AcceptedUpdateCount; count != 1 || !strings.HasPrefix(d.output.Text(), "receipt") {
+		if count := require.Value(admin.GetStatus(t.Context())).AcceptedUpdateCount; count != 1 ||
+			!strings.HasPrefix(d.output.Text(), "receipt") {
 			t.Fatalf("the reply is %q and the task accepted %d updates, expected a receipt and 1", d.output.Text(), count)
 		}
 		raiseVersionFloor(admin)
@@ -80,7 +81,9 @@ func checkNewBaseModel(t *testing.T, d *device) {
 	}
 	predecessor := selectNewTask()
 	setEnded := func(isEnded bool) {
-		require.Value(predecessor.Operate(t.Context(), api.Operation{Type: api.EventSettings, Settings: fmt.Appendf(nil, `{"ended":%t}`, isEnded)}))
+		require.Value(predecessor.Operate(t.Context(), api.Operation{
+			Type: api.EventSettings, Settings: fmt.Appendf(nil, `{"ended":%t}`, isEnded),
+		}))
 	}
 	require.Value(predecessor.CreateTask(t.Context(), d.cluster.definition))
 	d.checkIn()

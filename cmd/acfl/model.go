@@ -28,7 +28,8 @@ frozen tensors, aliases, signature size, client_config and privacy options, so t
 Of an external tensor it holds only the digest. The task's graph is a separate file; see --graph.
 If FILE is -, the model goes to standard output and the result to standard error.`,
 	}
-	working := export.Flags().Bool("working", false, "export the plain sum of all applied updates; the task must have been created with --audit")
+	working := export.Flags().Bool("working", false,
+		"export the plain sum of all applied updates; the task must have been created with --audit")
 	graphPath := export.Flags().String("graph", "", "also write the task's gradient graph to this `file`")
 	defineOperatorCommand(export, func(call operatorCall) (exportResult, error) {
 		group, err := call.resolveGroup("GROUP", call.arguments[0])
@@ -62,10 +63,12 @@ If FILE is -, the model goes to standard output and the result to standard error
 		if err != nil {
 			return exportResult{}, err
 		}
-		return exportResult{File: call.arguments[1], Group: model.Group, Version: model.Version}, call.writeFile(call.arguments[1], func(file io.Writer) error {
-			_, err := file.Write(body)
-			return err
-		})
+		return exportResult{
+				File: call.arguments[1], Group: model.Group, Version: model.Version,
+			}, call.writeFile(call.arguments[1], func(file io.Writer) error {
+				_, err := file.Write(body)
+				return err
+			})
 	}, func(output io.Writer, result exportResult) {
 		fmt.Fprintf(output, "Wrote group %d at version %d to %s\n", result.Group, result.Version, result.File)
 	})
@@ -85,7 +88,9 @@ func (call operatorCall) exportGraph(path string) error {
 
 // getTaskOptions returns the options that give a new task the same schema.
 func getTaskOptions(schema api.Task) api.TaskOptions {
-	options := api.TaskOptions{Aliases: map[string]string{}, SignatureSize: schema.SignatureSize, ClientConfig: schema.ClientConfig, Privacy: schema.Privacy}
+	options := api.TaskOptions{
+		Aliases: map[string]string{}, SignatureSize: schema.SignatureSize, ClientConfig: schema.ClientConfig, Privacy: schema.Privacy,
+	}
 	options.Statistics = task.ListStatisticOverrides(schema.Tensors)
 	options.External = map[string]api.ExternalTensor{}
 	for _, t := range schema.Tensors {

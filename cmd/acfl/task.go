@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/client"
 )
 
 func newTaskCommand() *cobra.Command {
@@ -54,12 +53,8 @@ func newTaskDeleteCommand() *cobra.Command {
 	})
 }
 
-// listTasks returns nothing for a node of release 0.2.0, which has only the default task.
 func (call operatorCall) listTasks() ([]api.TaskSummary, error) {
 	list, err := call.admin.ListTasks(call.ctx)
-	if client.HasCode(err, api.CodeNotFound) {
-		return nil, nil
-	}
 	return list.Tasks, err
 }
 
@@ -76,7 +71,8 @@ func printTaskList(output io.Writer, list api.TaskList) {
 		} else if t.TransitionGroupCount > 0 {
 			state = "in transition"
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\t%d\t%d\n", t.Name, state, cmp.Or(t.TaskID, "-"), t.Version, t.AcceptedUpdateCount, t.ClientCount, t.GroupCount)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\t%d\t%d\n", t.Name, state,
+			cmp.Or(t.TaskID, "-"), t.Version, t.AcceptedUpdateCount, t.ClientCount, t.GroupCount)
 	}
 }
 

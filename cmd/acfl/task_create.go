@@ -30,11 +30,14 @@ acfl.torch.encode_task (Python), client.EncodeTask (Go) and "acfl model export" 
 	var options api.TaskOptions
 	flags := create.Flags()
 	flags.StringSliceVar(&options.Frozen, "frozen", nil, "`names` of tensors that are served but not trained")
-	basePath := flags.String("external", "", "safetensors `checkpoint` with the frozen tensors that the app ships; the task records only their digests")
+	basePath := flags.String("external", "",
+		"safetensors `checkpoint` with the frozen tensors that the app ships; the task records only their digests")
 	graphPath := flags.String("graph", "", "ONNX `file` from acfl.torch.export_graph, with which clients train without Python")
 	flags.StringToStringVar(&options.Aliases, "alias", nil, "tied weights, as `ALIAS=TENSOR`")
-	statistics := flags.StringToString("statistic", nil, "running statistics beyond those of PyTorch, Keras and Flax, as `TENSOR=KIND`; KIND is mean, variance or none")
-	flags.IntVar(&options.SignatureSize, "signature-size", 0, fmt.Sprintf("element `count` of a signature (default %d)", task.DefaultSignatureSize))
+	statistics := flags.StringToString("statistic", nil,
+		"running statistics beyond those of PyTorch, Keras and Flax, as `TENSOR=KIND`; KIND is mean, variance or none")
+	flags.IntVar(&options.SignatureSize, "signature-size", 0,
+		fmt.Sprintf("element `count` of a signature (default %d)", task.DefaultSignatureSize))
 	clientConfig := flags.String("client-config", "", "`JSON` that clients receive with the task, or @FILE")
 	var privacy api.PrivacyOptions
 	flags.Float64Var(&privacy.ClipNorm, "privacy-clip-norm", 0, "make the task differentially private, and clip each delta to this `norm`")
@@ -142,10 +145,12 @@ func replaceGraph(model *tensor.File, graphPath string) error {
 func overrideTaskOptions(file *tensor.File, overrides api.TaskOptions) ([]byte, error) {
 	// A flag for one privacy option must not reset the file's epsilon to the default.
 	var stored api.TaskOptions
-	if privacy := overrides.Privacy; privacy != nil && json.Unmarshal([]byte(file.Metadata[api.MetadataTaskOptions]), &stored) == nil && stored.Privacy != nil {
+	if privacy := overrides.Privacy; privacy != nil &&
+		json.Unmarshal([]byte(file.Metadata[api.MetadataTaskOptions]), &stored) == nil && stored.Privacy != nil {
 		overrides.Privacy = &api.PrivacyOptions{
-			Epsilon: cmp.Or(privacy.Epsilon, stored.Privacy.Epsilon), WindowSeconds: cmp.Or(privacy.WindowSeconds, stored.Privacy.WindowSeconds),
-			ClipNorm: cmp.Or(privacy.ClipNorm, stored.Privacy.ClipNorm),
+			Epsilon:       cmp.Or(privacy.Epsilon, stored.Privacy.Epsilon),
+			WindowSeconds: cmp.Or(privacy.WindowSeconds, stored.Privacy.WindowSeconds),
+			ClipNorm:      cmp.Or(privacy.ClipNorm, stored.Privacy.ClipNorm),
 		}
 	}
 	// An explicit list of frozen tensors has no exceptions.

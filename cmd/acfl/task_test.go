@@ -68,7 +68,8 @@ func TestPrivateTaskCommands(t *testing.T) {
 	c.requireFailure("privacy.clip_norm is 0", append(create, "--privacy-epsilon", "1")...)
 	c.requireFailure("privacy.epsilon is -1", append(create, "--privacy-clip-norm", "1", "--privacy-epsilon", "-1")...)
 	c.requireFailure("--privacy-epsilon is 0", append(create, "--privacy-clip-norm", "1", "--privacy-epsilon", "0")...)
-	c.requireFailure("cannot average the running statistic", append(create, "--privacy-clip-norm", "1", "--statistic", newWeight(1).name+"=mean")...)
+	c.requireFailure("cannot average the running statistic",
+		append(create, "--privacy-clip-norm", "1", "--statistic", newWeight(1).name+"=mean")...)
 	c.requireOutput("differential, epsilon 3.3 in 30 days", append(create, "--privacy-clip-norm", "0.5")...)
 	c.requireFailure("another task name", create...)
 	c.requireFailure("another task name", append(create, "--privacy-clip-norm", "0.5", "--privacy-epsilon", "4")...)

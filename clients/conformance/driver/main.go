@@ -172,7 +172,9 @@ func (d *driver) runCommand(ctx context.Context, command string) (_ string, err 
 	for index := range trained["w"] {
 		trained["w"][index] += step
 	}
-	receipt, err := d.device.Upload(ctx, d.assignment, client.Update{Trained: trained, Signature: d.signature, ExampleCount: 1, ServedLoss: &loss})
+	receipt, err := d.device.Upload(ctx, d.assignment, client.Update{
+		Trained: trained, Signature: d.signature, ExampleCount: 1, ServedLoss: &loss,
+	})
 	// An assignment permits one update, and the scenarios must not depend on a check-in before each.
 	if err == nil || !strings.Contains(err.Error(), "outbox") {
 		d.assignment.Sequence++

@@ -36,7 +36,8 @@ func sumFrozenBytes(model *client.Model) (sum int) {
 func selectModel(ctx context.Context, command string) (_ string, err error) {
 	common := getOptions()
 	options := client.SelectOptions{
-		StateDirectory: filepath.Join(os.Args[3], "published"), Locale: "de-CH", ExternalTensors: common.ExternalTensors, RootCAs: common.RootCAs,
+		StateDirectory: filepath.Join(os.Args[3], "published"), Locale: "de-CH",
+		ExternalTensors: common.ExternalTensors, RootCAs: common.RootCAs,
 	}
 	var selection *client.Selection
 	var target float64
