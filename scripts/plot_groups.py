@@ -3,8 +3,12 @@
 import json
 import math
 import sys
+from collections.abc import Callable, Iterator
 from html import escape
 from pathlib import Path
+from typing import Any
+
+Report = dict[str, Any]
 
 WIDTH, LEFT, RIGHT = 760, 190, 740
 COUNT_TOP, COUNT_BOTTOM, ROWS_TOP, ROW_HEIGHT = 34, 174, 216, 13
@@ -12,17 +16,17 @@ MIN_HOURS = 0.25
 COUNT_CHANGES = {"split": 1, "merge": -1, "retire": -1}
 
 
-def format_text(x, y, text, anchor="end"):
+def format_text(x: float, y: float, text: object, anchor: str = "end") -> str:
     return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}">{escape(str(text))}</text>'
 
 
-def plot_group_count(report, compute_x):
+def plot_group_count(report: Report, compute_x: Callable[[float], float]) -> Iterator[str]:
     events = [event for event in report["events"] if event["type"] in COUNT_CHANGES]
     counts = [report["live_group_count"] - sum(COUNT_CHANGES[event["type"]] for event in events)]
     for event in events:
         counts.append(counts[-1] + COUNT_CHANGES[event["type"]])
 
-    def compute_y(count):
+    def compute_y(count: int) -> float:
         return COUNT_BOTTOM - (COUNT_BOTTOM - COUNT_TOP) * count / max(counts)
 
     steps = "".join(
@@ -39,7 +43,7 @@ def plot_group_count(report, compute_x):
     yield f'<path d="{path}" fill="none" stroke="#2563a8" stroke-width="2"/>'
 
 
-def plot_communities(report, compute_x):
+def plot_communities(report: Report, compute_x: Callable[[float], float]) -> Iterator[str]:
     yield format_text(LEFT, ROWS_TOP - 10, "Each community has its own group", "start")
     for index, community in enumerate(report["communities"]):
         y = ROWS_TOP + index * ROW_HEIGHT
@@ -50,10 +54,10 @@ def plot_communities(report, compute_x):
             yield f'<rect x="{x:.0f}" y="{y}" width="{RIGHT - x:.0f}" height="10" fill="{color}"/>'
 
 
-def plot_report(report):
+def plot_report(report: Report) -> Iterator[str]:
     last_hours = max([72] + [event["at_s"] / 3600 for event in report["events"]])
 
-    def compute_x(seconds):
+    def compute_x(seconds: float) -> float:
         share = math.log(max(seconds / 3600 / MIN_HOURS, 1)) / math.log(last_hours / MIN_HOURS)
         return LEFT + (RIGHT - LEFT) * min(share, 1)
 
