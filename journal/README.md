@@ -14,7 +14,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Lost state is recovered in whole units](lost-state-in-whole-units.md)
 - [A slow disk](slow-disk.md). *Partly replaced* by one latency for [slow nodes](slow-nodes.md)
 - [Several tasks in one Raft group](tasks.md)
-- [One stored format, and an upgrade that stops the cluster](one-stored-format.md)
+- [One stored format, and an upgrade that stops the cluster](one-stored-format.md), and [the check of that upgrade](compatibility-0.4.0.md)
 
 ## Storage and backups
 
