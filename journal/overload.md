@@ -93,3 +93,19 @@ the runs nearly saturated the machine, the generators dropped 11 to 31% of the a
 
 **Refusals below the capacity.** The first run on the fresh machine reproduced them: all four independent clusters collapsed together, with 13,702 `overloaded` at 900 a second, against 0 to 233 in the five later runs.
 No node raised an alarm or replied `unavailable`, so the outlier rule did not act. The machine was slow, presumably from first touching its memory, which is unconfirmed. Discard a fresh machine's first run.
+
+## What a shed connection costs
+
+Three nodes shared 1 core, with up to three generator shards on 7 busy cores. Three alternating runs of 26 s, under `perf record`. There was no election.
+
+| Offered a second | Goodput | Of that at 500, % | Accept, classify and close, % of the CPU | Generator's schedule delay, p99 in s |
+|---|---|---|---|---|
+| 500 | 285 / 296 / 278 | | 2.2 / 2.0 / 2.2 | 0.1 / 0.0 / 0.2 |
+| 1,600 | 228 / 287 / 211 | 80 / 97 / 76 | 7.4 / 6.6 / 6.6 | 0.9 / 0.02 / 1.2 |
+| 4,000 | 208 / 291 / 203 | 73 / 98 / 73 | 12.0 / 9.6 / 8.2 | 1.4 / 3.1 / 5.1 |
+
+**A connection costs 23 to 31 µs to shed, just under 1% of a check-in,** at every rate. So goodput falls in proportion to the rate of connections. That is a limit of the capacity:
+only not accepting would bound the cost, and the CLI and the health probes would then wait with the phones. The cost is spread over `accept`, `epoll_ctl`, `read`, `close` and a goroutine, so no small change removes much of it.
+
+**It explains 5 to 10 points of the loss, and not the rest.** No other part of the profile grew by more than 3 points. The one run whose generator kept its schedule lost only 3%,
+and a late generator leaves handshakes and check-ins without their upload, so the rest may be the measurement. Nine runs on 2 cores gave nothing, since the nodes got between 0.6 and 2 of them.
