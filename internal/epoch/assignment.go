@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,19 +17,23 @@ import (
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 )
 
-// suspicionDuration is how long a node that failed a step is excluded from that step.
-const suspicionDuration = 10 * time.Second
+// A node that failed a step is excluded from that step for suspicionDuration. An owner is excluded for the time of at
+// least suspicionEpochCount epochs, or a starved node would cost every long epoch an attempt.
+const (
+	suspicionDuration   = 10 * time.Second
+	suspicionEpochCount = 8
+)
 
 const lagPollInterval = 500 * time.Millisecond
 
 // suspects maps a node to the time of its last failure.
 type suspects map[uint64]time.Time
 
-// selectNodes returns the candidates that did not fail recently, or all of them if most did.
+// selectNodes returns the candidates that did not fail within duration, or all of them if most did.
 // The cause is then elsewhere, and the few others would take minutes for everyone's work.
-func (s suspects) selectNodes(candidates []uint64) []uint64 {
+func (s suspects) selectNodes(candidates []uint64, duration time.Duration) []uint64 {
 	trusted := slices.DeleteFunc(slices.Clone(candidates), func(node uint64) bool {
-		return time.Since(s[node]) < suspicionDuration
+		return time.Since(s[node]) < duration
 	})
 	if 2*len(trusted) < len(candidates) {
 		return candidates
@@ -52,13 +57,13 @@ func (r *Runner) listReachableVoters() []uint64 {
 
 // selectCandidates returns the nodes that may be workers, and those that may be owners.
 func (d *driver) selectCandidates(available []uint64, selectOwners func(workers []uint64) []uint64) (workers, owners []uint64) {
-	workers = d.suspectWorkers.selectNodes(available)
+	workers = d.suspectWorkers.selectNodes(available, suspicionDuration)
 	// The loss of a worker fails every owner that still needed its sums. The few others must not get all the seeds.
 	if slices.ContainsFunc(d.lastCandidates, func(node uint64) bool { return !slices.Contains(workers, node) }) {
-		clear(d.suspectOwners)
+		maps.DeleteFunc(d.suspectOwners, func(node uint64, _ time.Time) bool { return slices.Contains(workers, node) })
 	}
 	d.lastCandidates = workers
-	return workers, d.suspectOwners.selectNodes(selectOwners(workers))
+	return workers, d.suspectOwners.selectNodes(selectOwners(workers), max(suspicionDuration, suspicionEpochCount*d.lastDuration))
 }
 
 // peerCall is one request of a step.
@@ -107,25 +112,16 @@ func (d *driver) callCurrentPeers(ctx context.Context, method transport.Method, 
 	return finished, errors.Join(errs...)
 }
 
-// sumSlices returns the worker of each ingress.
-func (d *driver) sumSlices(ctx context.Context, sealed *sealedEpoch, candidates []uint64, timeout time.Duration) (map[uint64]uint64, nodeDurations, error) {
-	workers := map[uint64]uint64{}
+// sumSlices has each worker sum its slice of cut, which follows from assignment.
+func (d *driver) sumSlices(
+	ctx context.Context, sealed *sealedEpoch, assignment *epochpb.Assignment, cut map[uint64]*updateSlice, timeout time.Duration,
+) (nodeDurations, error) {
+	request := &epochpb.SumSliceRequest{Epoch: sealed.number, Assignment: assignment, DiscardCount: sealed.countDiscards()}
 	var calls []peerCall
-	// Every request waits for the leader, so it rebuilds a slice only if no other node can.
-	substitutes := candidates
-	if len(candidates) > 1 {
-		substitutes = slices.DeleteFunc(slices.Clone(candidates), func(node uint64) bool { return node == d.NodeID })
-	}
-	for ingress := range sealed.slices {
-		worker, request := ingress, &epochpb.SliceRequest{Epoch: sealed.number, Ingress: ingress, DiscardCount: sealed.countDiscards()}
-		if !slices.Contains(candidates, ingress) {
-			worker = substitutes[ingress%uint64(len(substitutes))]
-		}
-		workers[ingress] = worker
+	for worker := range cut {
 		calls = append(calls, peerCall{worker, request, &epochpb.SumSliceReply{}})
 	}
-	durations, err := d.callPeers(ctx, methodSumSlice, calls, d.suspectWorkers, timeout)
-	return workers, durations, err
+	return d.callPeers(ctx, methodSumSlice, calls, d.suspectWorkers, timeout)
 }
 
 // advanceSeeds returns the owners' combined replies. The first attempt does not wait for an owner that falls behind the cluster:

@@ -87,20 +87,22 @@ func (d *driver) runSteps(ctx context.Context, number uint64, available []uint64
 	if len(available) == 0 {
 		return errors.New("no voter is available")
 	}
-	candidates, owners := d.selectCandidates(d.Capacity.SelectWorkers(available), d.Capacity.SelectOwners)
+	workers, owners := d.selectCandidates(d.Capacity.SelectWorkers(available), d.Capacity.SelectOwners)
 	timer := newPhaseTimer()
-	workers, sumDurations, err := d.sumSlices(ctx, sealed, candidates, timeout)
+	assignment := &epochpb.Assignment{Workers: workers, Owners: owners}
+	cut := sealed.cutSlices(assignment)
+	sumDurations, err := d.sumSlices(ctx, sealed, assignment, cut, timeout)
 	if err != nil {
 		return err
 	}
 	request := &epochpb.AdvanceSeedsRequest{
-		Epoch: number, DiscardCount: sealed.countDiscards(), Workers: workers,
+		Epoch: number, DiscardCount: sealed.countDiscards(), Assignment: assignment,
 		Voters: view.Control.Voters, Stamp: view.GetNextStamp(), Mode: attempts.selectStepMode(view.Control.Sealed),
 	}
 	var samples []*epochpb.Sample
 	var fetching errgroup.Group
 	fetching.Go(func() (err error) {
-		samples, err = d.fetchSamples(ctx, sealed, workers, timeout)
+		samples, err = d.fetchSamples(ctx, sealed, cut, timeout)
 		return err
 	})
 	timer.endPhase("sum_s", "sum_s_by_node", sumDurations)

@@ -8,7 +8,7 @@ import (
 
 func TestFailureOfMostOwnersExcludesNone(t *testing.T) {
 	candidates, failed := []uint64{1, 2, 3, 4, 5}, suspects{1: time.Now(), 2: time.Now(), 3: time.Now()}
-	if owners := failed.selectNodes(candidates); !slices.Equal(owners, candidates) {
+	if owners := failed.selectNodes(candidates, suspicionDuration); !slices.Equal(owners, candidates) {
 		t.Errorf("the owners are %v, expected %v", owners, candidates)
 	}
 }
@@ -19,7 +19,8 @@ func TestLossOfAWorkerClearsTheSuspicionOfOwners(t *testing.T) {
 		{nil, []uint64{1, 2, 3, 4}, []uint64{1, 2, 3, 4}},
 		{[]uint64{2, 3, 4}, []uint64{1, 2, 3}, []uint64{1, 2, 3}},
 		{[]uint64{2}, []uint64{1, 2, 3}, []uint64{1, 3}},
-		{nil, []uint64{1, 2, 3, 4}, []uint64{1, 3, 4}},
+		// The lost worker itself stays suspect.
+		{nil, []uint64{1, 2, 3, 4}, []uint64{1, 3}},
 	} {
 		for _, node := range step.failedOwners {
 			d.suspectOwners[node] = time.Now()

@@ -32,12 +32,12 @@ func (d *driver) listHeldGroups(view *ledger.View, state *catalog.State, seal *l
 		return nil
 	}
 	modelBytes := float64(cmp.Or(d.StepBytes, 4*state.Layout.ParameterCount))
-	owners := d.Capacity.SelectOwners(d.Capacity.SelectWorkers(d.listAvailableVoters()))
+	workers, owners := d.selectCandidates(d.Capacity.SelectWorkers(d.listAvailableVoters()), d.Capacity.SelectOwners)
 	limits := sealLimits{
 		modelBytes: modelBytes, elapsedSeconds: catalog.ConvertToSeconds(seal.ElapsedMilliseconds),
 		waitLimitSeconds: computeWaitLimit(modelBytes, state.Settings.Grouping.RetireAfterSeconds),
 		maxStepCount:     d.countMaxSteps(state), ownerCount: max(1, len(owners)), maxHeldCount: d.Capacity.CountMaxHeldUpdates(),
-		maxHeldBytes: cachedPayloadShare * float64(d.MemoryBytes) * float64(len(owners)),
+		maxHeldBytes: cachedPayloadShare * float64(d.MemoryBytes) * float64(len(workers)),
 	}
 	var backlogs map[uint64]*backlog
 	backlogs, limits.uploadedBytes = measureBacklogs(view, seal)

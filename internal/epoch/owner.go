@@ -51,13 +51,13 @@ func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epoc
 	if err != nil {
 		return nil, err
 	}
-	chunks := sealed.splitIntoChunks(request.Seeds)
+	chunks, cut := sealed.splitIntoChunks(request.Seeds), sealed.cutSlices(request.Assignment)
 	replies := make([]*epochpb.AdvanceSeedsReply, len(chunks))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentChunkCount)
 	for index, seeds := range chunks {
 		group.Go(func() (err error) {
-			replies[index], err = r.advanceChunk(ctx, sealed, request, seeds)
+			replies[index], err = r.advanceChunk(ctx, sealed, request, cut, seeds)
 			return err
 		})
 	}
@@ -107,11 +107,13 @@ func (e *sealedEpoch) saveSteps(steps map[uint64]seedStep) {
 	maps.Copy(e.steps, steps)
 }
 
-func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64) (*epochpb.AdvanceSeedsReply, error) {
+func (r *Runner) advanceChunk(
+	ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, cut map[uint64]*updateSlice, seeds []uint64,
+) (*epochpb.AdvanceSeedsReply, error) {
 	timer := newPhaseTimer()
 	steps, remainingSeeds := sealed.findSteps(seeds, request)
 	if len(remainingSeeds) > 0 {
-		added, err := r.stepSeeds(ctx, sealed, request, remainingSeeds, timer)
+		added, err := r.stepSeeds(ctx, sealed, request, cut, remainingSeeds, timer)
 		if err != nil {
 			return nil, err
 		}
@@ -139,8 +141,11 @@ func (r *Runner) advanceChunk(ctx context.Context, sealed *sealedEpoch, request 
 }
 
 // stepSeeds computes and saves the steps of seeds.
-func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, seeds []uint64, timer *phaseTimer) ([]seedStep, error) {
-	sums, durations, err := r.gatherPartialSums(ctx, sealed, request.Workers, seeds)
+func (r *Runner) stepSeeds(
+	ctx context.Context, sealed *sealedEpoch, request *epochpb.AdvanceSeedsRequest, cut map[uint64]*updateSlice, seeds []uint64,
+	timer *phaseTimer,
+) ([]seedStep, error) {
+	sums, durations, err := r.gatherPartialSums(ctx, sealed, cut, seeds)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +169,7 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 			return r.Catalog.IsLearnerLost(ctx, group, readError, request.Voters)
 		},
 		gatherSum: func(seed uint64) (*seedSum, error) {
-			sums, _, err := r.gatherPartialSums(ctx, sealed, request.Workers, []uint64{seed})
+			sums, _, err := r.gatherPartialSums(ctx, sealed, cut, []uint64{seed})
 			return sums.getSum(seed), err
 		},
 		reportDeferral: func(seed uint64, cause error) {
@@ -184,10 +189,10 @@ func (r *Runner) stepSeeds(ctx context.Context, sealed *sealedEpoch, request *ep
 	return slices.Collect(maps.Values(steps)), nil
 }
 
-// estimateReplyBytes returns about the size of the partial sums that the slice of ingress has for seeds, and whether it has any.
-func (e *sealedEpoch) estimateReplyBytes(ingress uint64, seeds []uint64) (byteCount int64, hasSums bool) {
+// estimateReplyBytes returns about the size of the partial sums that slice has for seeds, and whether it has any.
+func (e *sealedEpoch) estimateReplyBytes(slice *updateSlice, seeds []uint64) (byteCount int64, hasSums bool) {
 	for _, seed := range seeds {
-		if bodyBytes, isChanged := e.bodyBytes[ingress][seed]; isChanged {
+		if bodyBytes, isChanged := slice.bodyBytes[seed]; isChanged {
 			byteCount, hasSums = byteCount+int64(min(bodyBytes, e.plan.CountDeltaSumBytes())), true
 		}
 	}
@@ -196,12 +201,14 @@ func (e *sealedEpoch) estimateReplyBytes(ingress uint64, seeds []uint64) (byteCo
 
 // gatherPartialSums adds exactly one partial sum for each slice of the epoch that changes seeds.
 // The order of the map spreads the owners' requests over the workers.
-func (r *Runner) gatherPartialSums(ctx context.Context, sealed *sealedEpoch, workers map[uint64]uint64, seeds []uint64) (seedSums, nodeDurations, error) {
+func (r *Runner) gatherPartialSums(
+	ctx context.Context, sealed *sealedEpoch, cut map[uint64]*updateSlice, seeds []uint64,
+) (seedSums, nodeDurations, error) {
 	sums, durations, startTime := seedSums{}, nodeDurations{}, time.Now()
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
-	for ingress, worker := range workers {
-		replyBytes, hasSums := sealed.estimateReplyBytes(ingress, seeds)
+	for worker, slice := range cut {
+		replyBytes, hasSums := sealed.estimateReplyBytes(slice, seeds)
 		if !hasSums {
 			continue
 		}
@@ -212,7 +219,7 @@ func (r *Runner) gatherPartialSums(ctx context.Context, sealed *sealedEpoch, wor
 			}
 			defer r.fetching.Release(replyBytes)
 			var reply epochpb.GetPartialSumsReply
-			query := &epochpb.GetPartialSumsRequest{Epoch: sealed.number, Ingress: ingress, Seeds: seeds, DiscardCount: sealed.countDiscards()}
+			query := &epochpb.GetPartialSumsRequest{Epoch: sealed.number, SliceDigest: slice.digest, Seeds: seeds, DiscardCount: sealed.countDiscards()}
 			if err := transport.CallProto(ctx, r.Transport, worker, methodGetPartialSums, query, &reply); err != nil {
 				return fmt.Errorf("get partial sums from node %d: %w", worker, err)
 			}

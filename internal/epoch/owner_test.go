@@ -18,7 +18,7 @@ import (
 func TestRepeatedAttemptReusesAStepOnlyForTheSameVotersAndStamp(t *testing.T) {
 	step := seedStep{stepResult{record: &ledgerpb.Seed{Id: 1}, tally: &ledgerpb.Tally{Group: 1, AppliedCount: 2}}, &atomic.Pointer[catalog.Batch]{}, []uint64{1, 2, 3}, 0}
 	sealed, seeds := &sealedEpoch{steps: map[uint64]seedStep{1: step}}, []uint64{1}
-	reply := require.Value(new(Runner).advanceChunk(t.Context(), sealed, &epochpb.AdvanceSeedsRequest{Voters: step.voters}, seeds))
+	reply := require.Value(new(Runner).advanceChunk(t.Context(), sealed, &epochpb.AdvanceSeedsRequest{Voters: step.voters}, nil, seeds))
 	if !slices.Equal(reply.Seeds, []*ledgerpb.Seed{step.record}) || !slices.Equal(reply.Tallies, []*ledgerpb.Tally{step.tally}) {
 		t.Errorf("the reply is %v, expected the earlier step", reply)
 	}

@@ -2,7 +2,7 @@
 //
 // The leader drives each epoch, and assigns the calls of package engine to all nodes (assignment.go):
 //
-//  1. The updates are cut into slices by ingress. A worker, normally that ingress, sums each slice per seed (worker.go).
+//  1. The updates are cut into a slice for each worker (slice.go), which sums it per seed (worker.go).
 //  2. The owner of each seed adds the partial sums, steps the seed and replicates its blobs (owner.go).
 //  3. The leader carries out the reviewer's intents and the operator's requests (editor.go), and proposes Publish (attempt.go).
 //
@@ -46,7 +46,7 @@ var (
 const (
 	// coresPerEpochCore is the number of a node's cores for each one that a kind of an epoch's work may take.
 	coresPerEpochCore = 2
-	// These divide Options.MemoryBytes. A worker can have several slices, a partial sum in transit exists
+	// These divide Options.MemoryBytes. Attempts can overlap on a worker, a partial sum in transit exists
 	// in two copies, and a step takes about ten times its model.
 	sliceMemoryDivisor = 4
 	fetchMemoryDivisor = 8

@@ -34,11 +34,11 @@ func decodeSignature(body []byte, size int) ([]float32, error) {
 }
 
 // fetchSamples asks one worker at a time. Raft's messages would queue behind simultaneous replies on the leader's link.
-func (d *driver) fetchSamples(ctx context.Context, sealed *sealedEpoch, workers map[uint64]uint64, timeout time.Duration) (samples []*epochpb.Sample, err error) {
-	for ingress, worker := range workers {
+func (d *driver) fetchSamples(ctx context.Context, sealed *sealedEpoch, cut map[uint64]*updateSlice, timeout time.Duration) (samples []*epochpb.Sample, err error) {
+	for worker, slice := range cut {
 		var reply epochpb.GetSamplesReply
-		call := peerCall{worker, &epochpb.SliceRequest{Epoch: sealed.number, Ingress: ingress, DiscardCount: sealed.countDiscards()}, &reply}
-		if _, err := d.callPeers(ctx, methodGetSamples, []peerCall{call}, d.suspectWorkers, timeout); err != nil {
+		request := &epochpb.GetSamplesRequest{Epoch: sealed.number, SliceDigest: slice.digest, DiscardCount: sealed.countDiscards()}
+		if _, err := d.callPeers(ctx, methodGetSamples, []peerCall{{worker, request, &reply}}, d.suspectWorkers, timeout); err != nil {
 			return nil, fmt.Errorf("fetch samples: %w", err)
 		}
 		samples = append(samples, reply.Samples...)
@@ -46,8 +46,8 @@ func (d *driver) fetchSamples(ctx context.Context, sealed *sealedEpoch, workers 
 	return samples, nil
 }
 
-func (r *Runner) handleGetSamples(ctx context.Context, _ uint64, request *epochpb.SliceRequest) (*epochpb.GetSamplesReply, error) {
-	sealed, slice, err := r.loadSliceSum(ctx, request.Epoch, request.DiscardCount, request.Ingress)
+func (r *Runner) handleGetSamples(ctx context.Context, _ uint64, request *epochpb.GetSamplesRequest) (*epochpb.GetSamplesReply, error) {
+	sealed, slice, err := r.loadSliceSum(ctx, request.Epoch, request.DiscardCount, request.SliceDigest)
 	if err != nil {
 		return nil, err
 	}

@@ -34,16 +34,12 @@ type sealedEpoch struct {
 	groupWithoutBase uint64
 	// erasedClients must be absent from the next catalog and from the samples.
 	erasedClients []grouping.ClientKey
-	// slices holds the update indexes of each ingress.
-	slices map[uint64][]int
 	// changedBytes holds, for each seed, the size of the vectors that the epoch changes.
 	changedBytes map[uint64]int
-	// bodyBytes holds, by ingress and then by seed, the size of the updates. It is 0 for a seed that they only move.
-	bodyBytes map[uint64]map[uint64]int
 
 	mutex sync.Mutex
-	// sums holds the slices that this node has summed, by ingress. It is guarded by mutex.
-	sums map[uint64]*sliceSum
+	// sum is the last slice that this node has summed, or nil. It is guarded by mutex.
+	sum *sliceSum
 	// steps holds the seeds that this node has stepped. It is guarded by mutex.
 	steps map[uint64]seedStep
 }
@@ -98,9 +94,7 @@ func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (*s
 		view:    view,
 		state:   state,
 		updates: make([]grouping.Update, len(view.SealedUpdates)),
-		slices:  map[uint64][]int{},
 		steps:   map[uint64]seedStep{},
-		sums:    map[uint64]*sliceSum{},
 	}
 	for index, record := range view.SealedUpdates {
 		update := &sealed.updates[index]
@@ -115,7 +109,6 @@ func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (*s
 		update.IsProtected, update.WasErased = view.IsPrivate() && !record.CohortMember, record.WasErased
 		update.IsBaseInitial = record.BaseInitial
 		update.IsBaseDiscarded = !update.IsBaseInitial && view.IsVersionDiscarded(update.BaseVersion)
-		sealed.slices[record.Ingress] = append(sealed.slices[record.Ingress], index)
 	}
 	for _, erasure := range view.ListSealedErasures() {
 		sealed.erasedClients = append(sealed.erasedClients, grouping.ClientKey(erasure.Client))
@@ -128,23 +121,8 @@ func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (*s
 			sealed.plan.HeldCountChanges[seed.Id] -= int(seed.HeldUpdateCount)
 		}
 	}
-	sealed.changedBytes, sealed.bodyBytes = sealed.plan.EstimateChangedBytes(), sealed.measureBodies()
+	sealed.changedBytes = sealed.plan.EstimateChangedBytes()
 	return sealed, sealed.plan.LoadRowScales(ctx)
-}
-
-func (e *sealedEpoch) measureBodies() map[uint64]map[uint64]int {
-	bodyBytes := map[uint64]map[uint64]int{}
-	for ingress, updateIndexes := range e.slices {
-		seedBytes := map[uint64]int{}
-		for _, index := range updateIndexes {
-			update := &e.updates[index]
-			seedBytes[update.Group] += int(e.view.SealedUpdates[index].BodyBytes)
-			seedBytes[update.Winner] += 0
-			seedBytes[update.Rival] += 0
-		}
-		bodyBytes[ingress] = seedBytes
-	}
-	return bodyBytes
 }
 
 func decodeReports(view *ledger.View) []check.Report {

@@ -7,7 +7,7 @@ import (
 )
 
 // slowWorkDuration is the duration from which an attempt, or a node's part of one, logs its phases.
-const slowWorkDuration = time.Second
+const slowWorkDuration = 3 * time.Second
 
 // phaseTimer measures consecutive phases. It is not safe for concurrent use.
 type phaseTimer struct {

@@ -56,6 +56,7 @@ func (s seedSums) getVectors(seed uint64) engine.Sums { return s.getSum(seed).ve
 
 // sliceSum is the result of one slice, or of a part of it.
 type sliceSum struct {
+	digest  uint64
 	seeds   seedSums
 	samples []*epochpb.Sample
 }
@@ -83,10 +84,10 @@ func (s *seedSum) addTally(tally *ledgerpb.Tally) {
 	s.tally.Checksum += tally.GetChecksum()
 }
 
-// selectSummedGroups returns the groups whose deltas the slice of ingress sums at once: the largest ones that fit in maxBytes,
+// selectSummedGroups returns the groups whose deltas the worker of slice sums at once: the largest ones that fit in maxBytes,
 // unless their payloads are smaller than their sum. The worker reads the others' payloads again when their owner asks.
-func (e *sealedEpoch) selectSummedGroups(ingress uint64, maxBytes int) map[uint64]bool {
-	bodyBytes, sumBytes, isSummed := e.bodyBytes[ingress], e.plan.CountDeltaSumBytes(), map[uint64]bool{}
+func (e *sealedEpoch) selectSummedGroups(slice *updateSlice, maxBytes int) map[uint64]bool {
+	bodyBytes, sumBytes, isSummed := slice.bodyBytes, e.plan.CountDeltaSumBytes(), map[uint64]bool{}
 	compareGroups := func(left, right uint64) int {
 		return cmp.Or(bodyBytes[right]-bodyBytes[left], cmp.Compare(left, right))
 	}
@@ -99,31 +100,35 @@ func (e *sealedEpoch) selectSummedGroups(ingress uint64, maxBytes int) map[uint6
 	return isSummed
 }
 
-func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.SliceRequest) (*epochpb.SumSliceReply, error) {
+func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.SumSliceRequest) (*epochpb.SumSliceReply, error) {
 	sealed, err := r.loadSealedEpoch(ctx, request.Epoch, request.DiscardCount)
 	if err != nil {
 		return nil, err
 	}
-	if sealed.getSliceSum(request.Ingress) == nil {
-		sum, err := r.sumSlice(ctx, sealed, request.Ingress)
+	if slice := sealed.cutSlices(request.Assignment)[r.NodeID]; slice != nil && sealed.findSliceSum(slice.digest) == nil {
+		sealed.setSliceSum(nil)
+		sum, err := r.sumSlice(ctx, sealed, slice)
 		if err != nil {
-			return nil, fmt.Errorf("sum the updates of node %d: %w", request.Ingress, err)
+			return nil, fmt.Errorf("sum %d updates: %w", len(slice.updateIndexes), err)
 		}
-		sealed.setSliceSum(request.Ingress, sum)
+		sealed.setSliceSum(sum)
 	}
 	return &epochpb.SumSliceReply{}, nil
 }
 
-func (e *sealedEpoch) setSliceSum(ingress uint64, sum *sliceSum) {
+func (e *sealedEpoch) setSliceSum(sum *sliceSum) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.sums[ingress] = sum
+	e.sum = sum
 }
 
-func (e *sealedEpoch) getSliceSum(ingress uint64) *sliceSum {
+func (e *sealedEpoch) findSliceSum(digest uint64) *sliceSum {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.sums[ingress]
+	if e.sum == nil || e.sum.digest != digest {
+		return nil
+	}
+	return e.sum
 }
 
 // A slice is summed in parts of at least minPartBytes, and partsPerCore of them even out the work of the cores.
@@ -132,11 +137,11 @@ const (
 	partsPerCore = 3
 )
 
-func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, ingress uint64) (*sliceSum, error) {
-	sum, updateIndexes := &sliceSum{seeds: seedSums{}}, sealed.slices[ingress]
-	isSampled, isSummed := sealed.selectSamples(updateIndexes), sealed.selectSummedGroups(ingress, int(r.MemoryBytes/sliceMemoryDivisor))
+func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, slice *updateSlice) (*sliceSum, error) {
+	sum, updateIndexes := &sliceSum{digest: slice.digest, seeds: seedSums{}}, slice.updateIndexes
+	isSampled, isSummed := sealed.selectSamples(updateIndexes), sealed.selectSummedGroups(slice, int(r.MemoryBytes/sliceMemoryDivisor))
 	// Consecutive updates of one group find its sum in the processor's cache. The busiest groups take longest, and are first.
-	bodyBytes, totalBytes := sealed.bodyBytes[ingress], 0
+	bodyBytes, totalBytes := slice.bodyBytes, 0
 	updateIndexes = slices.SortedStableFunc(slices.Values(updateIndexes), func(left, right int) int {
 		leftGroup, rightGroup := sealed.updates[left].Group, sealed.updates[right].Group
 		return cmp.Or(bodyBytes[rightGroup]-bodyBytes[leftGroup], cmp.Compare(leftGroup, rightGroup))
@@ -235,26 +240,23 @@ func (s *seedSum) encodePartialSum(sealed *sealedEpoch, readUpdates updateReader
 }
 
 // loadSliceSum returns the result of a slice that this node has summed.
-func (r *Runner) loadSliceSum(ctx context.Context, number, discardCount, ingress uint64) (*sealedEpoch, *sliceSum, error) {
+func (r *Runner) loadSliceSum(ctx context.Context, number, discardCount, digest uint64) (*sealedEpoch, *sliceSum, error) {
 	sealed, err := r.loadSealedEpoch(ctx, number, discardCount)
 	if err != nil {
 		return nil, nil, err
 	}
-	slice := sealed.getSliceSum(ingress)
+	slice := sealed.findSliceSum(digest)
 	if slice == nil {
-		return nil, nil, fmt.Errorf("node %d has not summed the updates of node %d in epoch %d", r.NodeID, ingress, number)
+		return nil, nil, fmt.Errorf("node %d has not summed slice %x of epoch %d", r.NodeID, digest, number)
 	}
 	return sealed, slice, nil
 }
 
 func (r *Runner) handleGetPartialSums(ctx context.Context, _ uint64, request *epochpb.GetPartialSumsRequest) (*epochpb.GetPartialSumsReply, error) {
-	sealed, slice, err := r.loadSliceSum(ctx, request.Epoch, request.DiscardCount, request.Ingress)
+	sealed, slice, err := r.loadSliceSum(ctx, request.Epoch, request.DiscardCount, request.SliceDigest)
 	if err != nil {
 		return nil, err
 	}
-	timer := newPhaseTimer()
-	defer timer.logIfSlow(r.Logger, "summed updates slowly", "epoch", sealed.number, "ingress", request.Ingress)
-	defer timer.endPhase("compute_s")
 	// A reply that is ready, or only forwards payloads, does not wait behind a summation.
 	if slices.ContainsFunc(request.Seeds, func(seed uint64) bool { return slice.seeds[seed].needsSummation(sealed) }) {
 		if err := r.summing.Acquire(ctx, 1); err != nil {
@@ -262,7 +264,6 @@ func (r *Runner) handleGetPartialSums(ctx context.Context, _ uint64, request *ep
 		}
 		defer r.summing.Release(1)
 	}
-	timer.endPhase("queue_s")
 	return slice.encodePartialSums(sealed, request, r.newUpdateReader(ctx, sealed))
 }
 
@@ -276,10 +277,10 @@ func (s *sliceSum) encodePartialSums(sealed *sealedEpoch, request *epochpb.GetPa
 		partial, err := sum.encodePartialSum(sealed, readUpdates)
 		if errors.As(err, new(unreadablePayloadsError)) {
 			// The next attempt sums the slice again, and discards these payloads if an operator has allowed it.
-			sealed.setSliceSum(request.Ingress, nil)
+			sealed.setSliceSum(nil)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("sum the updates of node %d for group %d: %w", request.Ingress, seed, err)
+			return nil, fmt.Errorf("sum the updates of group %d: %w", seed, err)
 		}
 		reply.Sums = append(reply.Sums, partial)
 	}

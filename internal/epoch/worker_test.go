@@ -42,23 +42,22 @@ func sumTestSlice(t *testing.T, maxModelCount, parameterCount int) *testSlice {
 	require.NoError(t, err)
 	parsed, err := task.Parse(definition)
 	require.NoError(t, err)
-	s := &testSlice{sealed: &sealedEpoch{view: &ledger.View{}, state: &catalog.State{Task: parsed}}, expected: seedSums{}}
-	var indexes []int
+	s := &testSlice{sealed: &sealedEpoch{view: &ledger.View{Catalog: &ledgerpb.Catalog{}}, state: &catalog.State{Task: parsed}}, expected: seedSums{}}
 	for index := range testUpdateCount {
 		delta := make([]float32, parameterCount)
 		delta[index] = float32(index + 1)
 		var builder tensor.Builder
 		builder.AddFloats("w", []int{parameterCount}, delta, tensor.I8)
 		builder.AddFloats(api.SignatureTensor, []int{testSignatureSize}, slices.Repeat([]float32{1}, testSignatureSize), tensor.F32)
-		indexes, s.bodies = append(indexes, index), append(s.bodies, builder.Encode())
-		s.sealed.view.SealedUpdates = append(s.sealed.view.SealedUpdates, &ledgerpb.Update{BodyDigest: ComputeBodyDigest(s.bodies[index]), BodyBytes: uint32(len(s.bodies[index]))})
+		s.bodies = append(s.bodies, builder.Encode())
+		s.sealed.view.SealedUpdates = append(s.sealed.view.SealedUpdates, &ledgerpb.Update{Ingress: 1, BodyDigest: ComputeBodyDigest(s.bodies[index]), BodyBytes: uint32(len(s.bodies[index]))})
 		s.sealed.updates = append(s.sealed.updates, grouping.Update{Outcome: grouping.Outcome{Group: uint64(index%3 + 1)}, Balance: grouping.BalanceOne, DeltaNorm: 1})
 	}
 	state := engine.NewState(grouping.DefaultConfig(), engine.GetLayout(parsed), engine.Values(parsed.InitialParameters), 1)
-	s.sliceSum, s.sealed.slices = &sliceSum{seeds: seedSums{}}, map[uint64][]int{1: indexes}
-	s.sealed.bodyBytes = s.sealed.measureBodies()
-	s.sealed.plan, s.sealed.sums = state.PlanEpoch(s.sealed.updates, nil, 0), map[uint64]*sliceSum{1: s.sliceSum}
-	isSummed := s.sealed.selectSummedGroups(1, maxModelCount*s.sealed.plan.CountDeltaSumBytes())
+	slice := s.sealed.cutSlices(&epochpb.Assignment{Workers: []uint64{1}, Owners: []uint64{1}})[1]
+	s.sliceSum = &sliceSum{digest: slice.digest, seeds: seedSums{}}
+	s.sealed.plan, s.sealed.sum = state.PlanEpoch(s.sealed.updates, nil, 0), s.sliceSum
+	isSummed := s.sealed.selectSummedGroups(slice, maxModelCount*s.sealed.plan.CountDeltaSumBytes())
 	for index, body := range s.bodies {
 		part := &sliceSum{seeds: seedSums{}}
 		require.NoError(t, part.addUpdate(s.sealed, index, body, isSummed[s.sealed.updates[index].Group], false))
@@ -80,7 +79,7 @@ func (s *testSlice) readUpdates(indexes []int, visit func(int, []byte) error) (m
 }
 
 func (s *testSlice) getPartialSums() (*epochpb.GetPartialSumsReply, error) {
-	return s.encodePartialSums(s.sealed, &epochpb.GetPartialSumsRequest{Ingress: 1, Seeds: []uint64{1, 2, 3}}, s.readUpdates)
+	return s.encodePartialSums(s.sealed, &epochpb.GetPartialSumsRequest{Seeds: []uint64{1, 2, 3}}, s.readUpdates)
 }
 
 func TestPartialSumsDoNotDependOnTheMemoryLimit(t *testing.T) {
@@ -116,7 +115,7 @@ func TestLossOfADeferredPayloadDropsTheSlice(t *testing.T) {
 	if reply, err := slice.getPartialSums(); err == nil {
 		t.Errorf("reply is %v, expected an error", reply)
 	}
-	if slice.sealed.getSliceSum(1) != nil {
+	if slice.sealed.findSliceSum(slice.digest) != nil {
 		t.Error("the epoch still holds a slice that cannot discard the lost update")
 	}
 }

@@ -22,7 +22,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// AdvanceSeedsRequest asks an owner to compute and replicate the next version of some seeds.
 // StepMode says which groups only buffer their updates. The leader chooses it from the failures of the earlier attempts.
 type StepMode int32
 
@@ -76,31 +75,30 @@ func (StepMode) EnumDescriptor() ([]byte, []int) {
 	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{0}
 }
 
-// SliceRequest names the sealed updates that entered through one node.
-type SliceRequest struct {
+// Assignment has the nodes of one attempt. It determines the slice of each worker, and the seeds of each owner.
+type Assignment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Ingress uint64                 `protobuf:"varint,2,opt,name=ingress,proto3" json:"ingress,omitempty"`
-	// The number of pending discards that the epoch carries out, here and in the other requests. A node's ledger can lag.
-	DiscardCount  uint64 `protobuf:"varint,20,opt,name=discard_count,json=discardCount,proto3" json:"discard_count,omitempty"`
+	Workers []uint64               `protobuf:"varint,1,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	// Each of them is also a worker.
+	Owners        []uint64 `protobuf:"varint,2,rep,packed,name=owners,proto3" json:"owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SliceRequest) Reset() {
-	*x = SliceRequest{}
+func (x *Assignment) Reset() {
+	*x = Assignment{}
 	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SliceRequest) String() string {
+func (x *Assignment) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SliceRequest) ProtoMessage() {}
+func (*Assignment) ProtoMessage() {}
 
-func (x *SliceRequest) ProtoReflect() protoreflect.Message {
+func (x *Assignment) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -112,26 +110,80 @@ func (x *SliceRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SliceRequest.ProtoReflect.Descriptor instead.
-func (*SliceRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
+func (*Assignment) Descriptor() ([]byte, []int) {
 	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *SliceRequest) GetEpoch() uint64 {
+func (x *Assignment) GetWorkers() []uint64 {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+func (x *Assignment) GetOwners() []uint64 {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+type SumSliceRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Epoch      uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Assignment *Assignment            `protobuf:"bytes,4,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	// The number of pending discards that the epoch carries out, here and in the other requests. A node's ledger can lag.
+	DiscardCount  uint64 `protobuf:"varint,20,opt,name=discard_count,json=discardCount,proto3" json:"discard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SumSliceRequest) Reset() {
+	*x = SumSliceRequest{}
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SumSliceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SumSliceRequest) ProtoMessage() {}
+
+func (x *SumSliceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SumSliceRequest.ProtoReflect.Descriptor instead.
+func (*SumSliceRequest) Descriptor() ([]byte, []int) {
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SumSliceRequest) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *SliceRequest) GetIngress() uint64 {
+func (x *SumSliceRequest) GetAssignment() *Assignment {
 	if x != nil {
-		return x.Ingress
+		return x.Assignment
 	}
-	return 0
+	return nil
 }
 
-func (x *SliceRequest) GetDiscardCount() uint64 {
+func (x *SumSliceRequest) GetDiscardCount() uint64 {
 	if x != nil {
 		return x.DiscardCount
 	}
@@ -146,7 +198,7 @@ type SumSliceReply struct {
 
 func (x *SumSliceReply) Reset() {
 	*x = SumSliceReply{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[1]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +210,7 @@ func (x *SumSliceReply) String() string {
 func (*SumSliceReply) ProtoMessage() {}
 
 func (x *SumSliceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[1]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +223,67 @@ func (x *SumSliceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SumSliceReply.ProtoReflect.Descriptor instead.
 func (*SumSliceReply) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{1}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{2}
+}
+
+type GetSamplesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	SliceDigest   uint64                 `protobuf:"fixed64,4,opt,name=slice_digest,json=sliceDigest,proto3" json:"slice_digest,omitempty"`
+	DiscardCount  uint64                 `protobuf:"varint,20,opt,name=discard_count,json=discardCount,proto3" json:"discard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSamplesRequest) Reset() {
+	*x = GetSamplesRequest{}
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSamplesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSamplesRequest) ProtoMessage() {}
+
+func (x *GetSamplesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSamplesRequest.ProtoReflect.Descriptor instead.
+func (*GetSamplesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetSamplesRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GetSamplesRequest) GetSliceDigest() uint64 {
+	if x != nil {
+		return x.SliceDigest
+	}
+	return 0
+}
+
+func (x *GetSamplesRequest) GetDiscardCount() uint64 {
+	if x != nil {
+		return x.DiscardCount
+	}
+	return 0
 }
 
 type GetSamplesReply struct {
@@ -183,7 +295,7 @@ type GetSamplesReply struct {
 
 func (x *GetSamplesReply) Reset() {
 	*x = GetSamplesReply{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[2]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +307,7 @@ func (x *GetSamplesReply) String() string {
 func (*GetSamplesReply) ProtoMessage() {}
 
 func (x *GetSamplesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[2]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +320,7 @@ func (x *GetSamplesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSamplesReply.ProtoReflect.Descriptor instead.
 func (*GetSamplesReply) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{2}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetSamplesReply) GetSamples() []*Sample {
@@ -230,7 +342,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[3]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +354,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[3]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +367,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{3}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sample) GetUpdateIndex() uint32 {
@@ -272,12 +384,12 @@ func (x *Sample) GetSignature() []byte {
 	return nil
 }
 
+// AdvanceSeedsRequest asks an owner to compute and replicate the next version of some seeds.
 type AdvanceSeedsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Seeds []uint64               `protobuf:"varint,2,rep,packed,name=seeds,proto3" json:"seeds,omitempty"`
-	// The worker that holds the partial sums of each ingress.
-	Workers map[uint64]uint64 `protobuf:"bytes,3,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Epoch      uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Seeds      []uint64               `protobuf:"varint,2,rep,packed,name=seeds,proto3" json:"seeds,omitempty"`
+	Assignment *Assignment            `protobuf:"bytes,8,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// The voters of the generation that Publish will name.
 	Voters []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Mode   StepMode `protobuf:"varint,7,opt,name=mode,proto3,enum=acfl.epoch.StepMode" json:"mode,omitempty"`
@@ -290,7 +402,7 @@ type AdvanceSeedsRequest struct {
 
 func (x *AdvanceSeedsRequest) Reset() {
 	*x = AdvanceSeedsRequest{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[4]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +414,7 @@ func (x *AdvanceSeedsRequest) String() string {
 func (*AdvanceSeedsRequest) ProtoMessage() {}
 
 func (x *AdvanceSeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[4]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +427,7 @@ func (x *AdvanceSeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceSeedsRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceSeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{4}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AdvanceSeedsRequest) GetEpoch() uint64 {
@@ -332,9 +444,9 @@ func (x *AdvanceSeedsRequest) GetSeeds() []uint64 {
 	return nil
 }
 
-func (x *AdvanceSeedsRequest) GetWorkers() map[uint64]uint64 {
+func (x *AdvanceSeedsRequest) GetAssignment() *Assignment {
 	if x != nil {
-		return x.Workers
+		return x.Assignment
 	}
 	return nil
 }
@@ -379,7 +491,7 @@ type AdvanceSeedsReply struct {
 
 func (x *AdvanceSeedsReply) Reset() {
 	*x = AdvanceSeedsReply{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[5]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +503,7 @@ func (x *AdvanceSeedsReply) String() string {
 func (*AdvanceSeedsReply) ProtoMessage() {}
 
 func (x *AdvanceSeedsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[5]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +516,7 @@ func (x *AdvanceSeedsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceSeedsReply.ProtoReflect.Descriptor instead.
 func (*AdvanceSeedsReply) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{5}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AdvanceSeedsReply) GetSeeds() []*ledgerpb.Seed {
@@ -431,7 +543,7 @@ func (x *AdvanceSeedsReply) GetResetLearners() []uint64 {
 type GetPartialSumsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Ingress       uint64                 `protobuf:"varint,2,opt,name=ingress,proto3" json:"ingress,omitempty"`
+	SliceDigest   uint64                 `protobuf:"fixed64,4,opt,name=slice_digest,json=sliceDigest,proto3" json:"slice_digest,omitempty"`
 	Seeds         []uint64               `protobuf:"varint,3,rep,packed,name=seeds,proto3" json:"seeds,omitempty"`
 	DiscardCount  uint64                 `protobuf:"varint,20,opt,name=discard_count,json=discardCount,proto3" json:"discard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -440,7 +552,7 @@ type GetPartialSumsRequest struct {
 
 func (x *GetPartialSumsRequest) Reset() {
 	*x = GetPartialSumsRequest{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +564,7 @@ func (x *GetPartialSumsRequest) String() string {
 func (*GetPartialSumsRequest) ProtoMessage() {}
 
 func (x *GetPartialSumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[6]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +577,7 @@ func (x *GetPartialSumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPartialSumsRequest.ProtoReflect.Descriptor instead.
 func (*GetPartialSumsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{6}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetPartialSumsRequest) GetEpoch() uint64 {
@@ -475,9 +587,9 @@ func (x *GetPartialSumsRequest) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *GetPartialSumsRequest) GetIngress() uint64 {
+func (x *GetPartialSumsRequest) GetSliceDigest() uint64 {
 	if x != nil {
-		return x.Ingress
+		return x.SliceDigest
 	}
 	return 0
 }
@@ -505,7 +617,7 @@ type GetPartialSumsReply struct {
 
 func (x *GetPartialSumsReply) Reset() {
 	*x = GetPartialSumsReply{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +629,7 @@ func (x *GetPartialSumsReply) String() string {
 func (*GetPartialSumsReply) ProtoMessage() {}
 
 func (x *GetPartialSumsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[7]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +642,7 @@ func (x *GetPartialSumsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPartialSumsReply.ProtoReflect.Descriptor instead.
 func (*GetPartialSumsReply) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{7}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetPartialSumsReply) GetSums() []*PartialSum {
@@ -554,7 +666,7 @@ type PartialSum struct {
 
 func (x *PartialSum) Reset() {
 	*x = PartialSum{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +678,7 @@ func (x *PartialSum) String() string {
 func (*PartialSum) ProtoMessage() {}
 
 func (x *PartialSum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[8]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +691,7 @@ func (x *PartialSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialSum.ProtoReflect.Descriptor instead.
 func (*PartialSum) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{8}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartialSum) GetTally() *ledgerpb.Tally {
@@ -614,7 +726,7 @@ type ProbeLinksRequest struct {
 
 func (x *ProbeLinksRequest) Reset() {
 	*x = ProbeLinksRequest{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +738,7 @@ func (x *ProbeLinksRequest) String() string {
 func (*ProbeLinksRequest) ProtoMessage() {}
 
 func (x *ProbeLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[9]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +751,7 @@ func (x *ProbeLinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeLinksRequest.ProtoReflect.Descriptor instead.
 func (*ProbeLinksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{9}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProbeLinksRequest) GetNodes() []uint64 {
@@ -666,7 +778,7 @@ type ProbeLinksReply struct {
 
 func (x *ProbeLinksReply) Reset() {
 	*x = ProbeLinksReply{}
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +790,7 @@ func (x *ProbeLinksReply) String() string {
 func (*ProbeLinksReply) ProtoMessage() {}
 
 func (x *ProbeLinksReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[10]
+	mi := &file_internal_epoch_epochpb_epoch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +803,7 @@ func (x *ProbeLinksReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeLinksReply.ProtoReflect.Descriptor instead.
 func (*ProbeLinksReply) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{10}
+	return file_internal_epoch_epochpb_epoch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProbeLinksReply) GetEchoedBytes() map[uint64]uint64 {
@@ -706,36 +818,45 @@ var File_internal_epoch_epochpb_epoch_proto protoreflect.FileDescriptor
 const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/epoch/epochpb/epoch.proto\x12\n" +
-	"acfl.epoch\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\"i\n" +
-	"\fSliceRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aingress\x18\x02 \x01(\x04R\aingress\x12#\n" +
-	"\rdiscard_count\x18\x14 \x01(\x04R\fdiscardCountJ\x04\b\x03\x10\x04\"\x0f\n" +
-	"\rSumSliceReply\"?\n" +
+	"acfl.epoch\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\">\n" +
+	"\n" +
+	"Assignment\x12\x18\n" +
+	"\aworkers\x18\x01 \x03(\x04R\aworkers\x12\x16\n" +
+	"\x06owners\x18\x02 \x03(\x04R\x06owners\"\x84\x01\n" +
+	"\x0fSumSliceRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
+	"\n" +
+	"assignment\x18\x04 \x01(\v2\x16.acfl.epoch.AssignmentR\n" +
+	"assignment\x12#\n" +
+	"\rdiscard_count\x18\x14 \x01(\x04R\fdiscardCount\"\x0f\n" +
+	"\rSumSliceReply\"q\n" +
+	"\x11GetSamplesRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
+	"\fslice_digest\x18\x04 \x01(\x06R\vsliceDigest\x12#\n" +
+	"\rdiscard_count\x18\x14 \x01(\x04R\fdiscardCount\"?\n" +
 	"\x0fGetSamplesReply\x12,\n" +
 	"\asamples\x18\x01 \x03(\v2\x12.acfl.epoch.SampleR\asamples\"I\n" +
 	"\x06Sample\x12!\n" +
 	"\fupdate_index\x18\x01 \x01(\rR\vupdateIndex\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xce\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x82\x02\n" +
 	"\x13AdvanceSeedsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05seeds\x18\x02 \x03(\x04R\x05seeds\x12F\n" +
-	"\aworkers\x18\x03 \x03(\v2,.acfl.epoch.AdvanceSeedsRequest.WorkersEntryR\aworkers\x12\x16\n" +
+	"\x05seeds\x18\x02 \x03(\x04R\x05seeds\x126\n" +
+	"\n" +
+	"assignment\x18\b \x01(\v2\x16.acfl.epoch.AssignmentR\n" +
+	"assignment\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12(\n" +
 	"\x04mode\x18\a \x01(\x0e2\x14.acfl.epoch.StepModeR\x04mode\x12\x14\n" +
 	"\x05stamp\x18\n" +
 	" \x01(\x04R\x05stamp\x12#\n" +
-	"\rdiscard_count\x18\x14 \x01(\x04R\fdiscardCount\x1a:\n" +
-	"\fWorkersEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x97\x01\n" +
+	"\rdiscard_count\x18\x14 \x01(\x04R\fdiscardCountJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x97\x01\n" +
 	"\x11AdvanceSeedsReply\x12'\n" +
 	"\x05seeds\x18\x01 \x03(\v2\x11.acfl.ledger.SeedR\x05seeds\x12,\n" +
 	"\atallies\x18\x02 \x03(\v2\x12.acfl.ledger.TallyR\atallies\x12%\n" +
-	"\x0ereset_learners\x18\x04 \x03(\x04R\rresetLearnersJ\x04\b\x03\x10\x04\"\x82\x01\n" +
+	"\x0ereset_learners\x18\x04 \x03(\x04R\rresetLearnersJ\x04\b\x03\x10\x04\"\x8b\x01\n" +
 	"\x15GetPartialSumsRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aingress\x18\x02 \x01(\x04R\aingress\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
+	"\fslice_digest\x18\x04 \x01(\x06R\vsliceDigest\x12\x14\n" +
 	"\x05seeds\x18\x03 \x03(\x04R\x05seeds\x12#\n" +
 	"\rdiscard_count\x18\x14 \x01(\x04R\fdiscardCount\"A\n" +
 	"\x13GetPartialSumsReply\x12*\n" +
@@ -777,43 +898,45 @@ func file_internal_epoch_epochpb_epoch_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_epoch_epochpb_epoch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_epoch_epochpb_epoch_proto_goTypes = []any{
 	(StepMode)(0),                 // 0: acfl.epoch.StepMode
-	(*SliceRequest)(nil),          // 1: acfl.epoch.SliceRequest
-	(*SumSliceReply)(nil),         // 2: acfl.epoch.SumSliceReply
-	(*GetSamplesReply)(nil),       // 3: acfl.epoch.GetSamplesReply
-	(*Sample)(nil),                // 4: acfl.epoch.Sample
-	(*AdvanceSeedsRequest)(nil),   // 5: acfl.epoch.AdvanceSeedsRequest
-	(*AdvanceSeedsReply)(nil),     // 6: acfl.epoch.AdvanceSeedsReply
-	(*GetPartialSumsRequest)(nil), // 7: acfl.epoch.GetPartialSumsRequest
-	(*GetPartialSumsReply)(nil),   // 8: acfl.epoch.GetPartialSumsReply
-	(*PartialSum)(nil),            // 9: acfl.epoch.PartialSum
-	(*ProbeLinksRequest)(nil),     // 10: acfl.epoch.ProbeLinksRequest
-	(*ProbeLinksReply)(nil),       // 11: acfl.epoch.ProbeLinksReply
-	nil,                           // 12: acfl.epoch.AdvanceSeedsRequest.WorkersEntry
-	nil,                           // 13: acfl.epoch.PartialSum.VectorsEntry
-	nil,                           // 14: acfl.epoch.PartialSum.PayloadsEntry
-	nil,                           // 15: acfl.epoch.ProbeLinksReply.EchoedBytesEntry
-	(*ledgerpb.Seed)(nil),         // 16: acfl.ledger.Seed
-	(*ledgerpb.Tally)(nil),        // 17: acfl.ledger.Tally
+	(*Assignment)(nil),            // 1: acfl.epoch.Assignment
+	(*SumSliceRequest)(nil),       // 2: acfl.epoch.SumSliceRequest
+	(*SumSliceReply)(nil),         // 3: acfl.epoch.SumSliceReply
+	(*GetSamplesRequest)(nil),     // 4: acfl.epoch.GetSamplesRequest
+	(*GetSamplesReply)(nil),       // 5: acfl.epoch.GetSamplesReply
+	(*Sample)(nil),                // 6: acfl.epoch.Sample
+	(*AdvanceSeedsRequest)(nil),   // 7: acfl.epoch.AdvanceSeedsRequest
+	(*AdvanceSeedsReply)(nil),     // 8: acfl.epoch.AdvanceSeedsReply
+	(*GetPartialSumsRequest)(nil), // 9: acfl.epoch.GetPartialSumsRequest
+	(*GetPartialSumsReply)(nil),   // 10: acfl.epoch.GetPartialSumsReply
+	(*PartialSum)(nil),            // 11: acfl.epoch.PartialSum
+	(*ProbeLinksRequest)(nil),     // 12: acfl.epoch.ProbeLinksRequest
+	(*ProbeLinksReply)(nil),       // 13: acfl.epoch.ProbeLinksReply
+	nil,                           // 14: acfl.epoch.PartialSum.VectorsEntry
+	nil,                           // 15: acfl.epoch.PartialSum.PayloadsEntry
+	nil,                           // 16: acfl.epoch.ProbeLinksReply.EchoedBytesEntry
+	(*ledgerpb.Seed)(nil),         // 17: acfl.ledger.Seed
+	(*ledgerpb.Tally)(nil),        // 18: acfl.ledger.Tally
 }
 var file_internal_epoch_epochpb_epoch_proto_depIdxs = []int32{
-	4,  // 0: acfl.epoch.GetSamplesReply.samples:type_name -> acfl.epoch.Sample
-	12, // 1: acfl.epoch.AdvanceSeedsRequest.workers:type_name -> acfl.epoch.AdvanceSeedsRequest.WorkersEntry
-	0,  // 2: acfl.epoch.AdvanceSeedsRequest.mode:type_name -> acfl.epoch.StepMode
-	16, // 3: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
-	17, // 4: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
-	9,  // 5: acfl.epoch.GetPartialSumsReply.sums:type_name -> acfl.epoch.PartialSum
-	17, // 6: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
-	13, // 7: acfl.epoch.PartialSum.vectors:type_name -> acfl.epoch.PartialSum.VectorsEntry
-	14, // 8: acfl.epoch.PartialSum.payloads:type_name -> acfl.epoch.PartialSum.PayloadsEntry
-	15, // 9: acfl.epoch.ProbeLinksReply.echoed_bytes:type_name -> acfl.epoch.ProbeLinksReply.EchoedBytesEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 0: acfl.epoch.SumSliceRequest.assignment:type_name -> acfl.epoch.Assignment
+	6,  // 1: acfl.epoch.GetSamplesReply.samples:type_name -> acfl.epoch.Sample
+	1,  // 2: acfl.epoch.AdvanceSeedsRequest.assignment:type_name -> acfl.epoch.Assignment
+	0,  // 3: acfl.epoch.AdvanceSeedsRequest.mode:type_name -> acfl.epoch.StepMode
+	17, // 4: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
+	18, // 5: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
+	11, // 6: acfl.epoch.GetPartialSumsReply.sums:type_name -> acfl.epoch.PartialSum
+	18, // 7: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
+	14, // 8: acfl.epoch.PartialSum.vectors:type_name -> acfl.epoch.PartialSum.VectorsEntry
+	15, // 9: acfl.epoch.PartialSum.payloads:type_name -> acfl.epoch.PartialSum.PayloadsEntry
+	16, // 10: acfl.epoch.ProbeLinksReply.echoed_bytes:type_name -> acfl.epoch.ProbeLinksReply.EchoedBytesEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_epoch_epochpb_epoch_proto_init() }
@@ -827,7 +950,7 @@ func file_internal_epoch_epochpb_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_epoch_epochpb_epoch_proto_rawDesc), len(file_internal_epoch_epochpb_epoch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

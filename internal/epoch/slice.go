@@ -1,0 +1,61 @@
+package epoch
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/acfl/acfl/internal/epoch/epochpb"
+)
+
+// A worker rebuilds about maxRebuildMultiple times the mean over the workers, at most.
+const maxRebuildMultiple = 2
+
+// updateSlice is the part of the sealed updates that one worker sums.
+type updateSlice struct {
+	updateIndexes []int
+	// digest identifies updateIndexes. Attempts can cut an epoch differently, and a step must not mix their sums.
+	digest uint64
+	// bodyBytes holds the size of the updates by seed. It is 0 for a seed that they only move.
+	bodyBytes map[uint64]int
+}
+
+// cutSlices returns the slice of each worker that has one. Every node derives the same slices from assignment.
+//
+// An update goes to its ingress, which has the payload in memory. If that is no worker, it goes to the owner of its
+// group: all owners then share the rebuilding, and a rebuilt payload crosses the links only once.
+func (e *sealedEpoch) cutSlices(assignment *epochpb.Assignment) map[uint64]*updateSlice {
+	workers, ownerOf := assignment.GetWorkers(), map[uint64]uint64{}
+	for owner, groups := range assignSeeds(listGroups(e.view), assignment.GetOwners()) {
+		for _, group := range groups {
+			ownerOf[group] = owner
+		}
+	}
+	totalRebuiltBytes := 0
+	for _, record := range e.view.SealedUpdates {
+		if !slices.Contains(workers, record.Ingress) {
+			totalRebuiltBytes += int(record.BodyBytes)
+		}
+	}
+	cut, rebuiltBytes := map[uint64]*updateSlice{}, map[uint64]int{}
+	for index, record := range e.view.SealedUpdates {
+		update, worker := &e.updates[index], record.Ingress
+		if !slices.Contains(workers, worker) {
+			if worker = ownerOf[update.Group]; rebuiltBytes[worker]*len(workers) >= maxRebuildMultiple*totalRebuiltBytes {
+				worker = slices.MinFunc(workers, func(left, right uint64) int { return rebuiltBytes[left] - rebuiltBytes[right] })
+			}
+			rebuiltBytes[worker] += int(record.BodyBytes)
+		}
+		if cut[worker] == nil {
+			cut[worker] = &updateSlice{bodyBytes: map[uint64]int{}}
+		}
+		slice := cut[worker]
+		slice.updateIndexes = append(slice.updateIndexes, index)
+		slice.digest = xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, uint64(index)), slice.digest)
+		slice.bodyBytes[update.Group] += int(record.BodyBytes)
+		slice.bodyBytes[update.Winner] += 0
+		slice.bodyBytes[update.Rival] += 0
+	}
+	return cut
+}
