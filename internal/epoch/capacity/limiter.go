@@ -149,6 +149,11 @@ func (l *limiter) computeTimeRate() float64 {
 	if math.IsInf(l.throughputs[2], 1) && l.durations[0] < StallTimeout {
 		return math.Inf(1)
 	}
+	// If a seal holds most updates, the scheduler has chosen the size of its epoch, and fewer uploads would only make
+	// the next one smaller. Its throughput is then no limit, unless the epochs stall.
+	if l.heldCount > l.sealedUpdateCount && min(l.durations[0], l.durations[1]) < StallTimeout {
+		return math.Inf(1)
+	}
 	throughput := max(l.throughputs[0], l.throughputs[1])
 	sealedSeconds := min(float64(l.sealedUpdateCount)/throughput, StallTimeout.Seconds())
 	return throughput * targetEpochDuration.Seconds() / sealedSeconds

@@ -82,6 +82,24 @@ func TestTwoSlowEpochsRefuseNothing(t *testing.T) {
 	}
 }
 
+func TestEpochsThatHoldMostUpdatesLimitTheRateOnlyIfTheyStall(t *testing.T) {
+	for _, test := range []struct {
+		heldCount int
+		duration  time.Duration
+		isLimited bool
+	}{{30_000, 25 * time.Second, false}, {30_000, 35 * time.Second, true}, {5000, 25 * time.Second, true}} {
+		now := time.Unix(0, 0)
+		l := newLimiter(now)
+		for version := range uint64(6) {
+			now, l.heldCount = now.Add(test.duration), test.heldCount
+			l.observeEpochs(now, version, version+2, 10_000)
+		}
+		if rate := l.computeLimit(now, 0).UpdatesPerSecond; math.IsInf(rate, 1) == test.isLimited {
+			t.Errorf("%+v: the limit is %v updates a second", test, rate)
+		}
+	}
+}
+
 func TestCapacityIsThatOfAMajority(t *testing.T) {
 	reports := map[uint64]*capacitypb.Report{}
 	for index, step := range []struct{ reported, expected float64 }{{50, math.Inf(1)}, {0, math.Inf(1)}, {70, 0}, {60, 50}, {90, 60}} {
