@@ -81,9 +81,12 @@ func (m *linkMonitor) beginAttempt(cancel context.CancelCauseFunc) []uint64 {
 	return m.attemptNodes
 }
 
-func (m *linkMonitor) setExcludedNodes(excluded []uint64) {
+func (m *linkMonitor) setExcludedNodes(excluded []uint64, mayExclude bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if !mayExclude {
+		excluded = slices.DeleteFunc(excluded, func(node uint64) bool { return !slices.Contains(m.excludedNodes, node) })
+	}
 	if !slices.Equal(excluded, m.excludedNodes) {
 		m.Logger.Warn("changed the nodes that epochs exclude for cut or slow links", "excluded_nodes", excluded)
 	}
@@ -95,21 +98,24 @@ func (m *linkMonitor) setExcludedNodes(excluded []uint64) {
 // runChecks returns when ctx ends.
 func (m *linkMonitor) runChecks(ctx context.Context) {
 	for syncutil.Sleep(ctx, lagPollInterval) {
-		if m.isCheckDue() {
-			m.checkLinks(ctx)
+		if isDue, mayExclude := m.isCheckDue(); isDue {
+			m.checkLinks(ctx, mayExclude)
 			syncutil.Sleep(ctx, linkCheckInterval)
 		}
 	}
 }
 
-func (m *linkMonitor) isCheckDue() bool {
+// isCheckDue lets a check exclude a further node only if an epoch is overdue or failing. A probe mistakes a busy node
+// for a slow link, and each exclusion makes the others busier.
+func (m *linkMonitor) isCheckDue() (isDue, mayExclude bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	isOverdue := !m.epochDeadline.IsZero() && time.Now().After(m.epochDeadline)
-	return m.isCheckRequested.Swap(false) || isOverdue || len(m.excludedNodes) > 0
+	mayExclude = m.isCheckRequested.Swap(false) || isOverdue
+	return mayExclude || len(m.excludedNodes) > 0, mayExclude
 }
 
-func (m *linkMonitor) checkLinks(ctx context.Context) {
+func (m *linkMonitor) checkLinks(ctx context.Context, mayExclude bool) {
 	nodes := m.listAvailableVoters()
 	// A voter with an unstable link can be unreachable now, and available again for the next attempt.
 	for _, voter := range subtractNodes(m.Ledger.GetView().Control.Voters, nodes) {
@@ -131,8 +137,8 @@ func (m *linkMonitor) checkLinks(ctx context.Context) {
 		return
 	}
 	connected := network.selectConnectedNodes(m.NodeID)
-	m.setExcludedNodes(subtractNodes(nodes, connected))
-	if !slices.Contains(connected, m.NodeID) {
+	m.setExcludedNodes(subtractNodes(nodes, connected), mayExclude)
+	if mayExclude && !slices.Contains(connected, m.NodeID) {
 		successor := selectSuccessor(connected, m.NodeID)
 		m.Logger.Warn("resigning leadership because this node's links to a majority are slow", "successor", successor)
 		if err := m.Ledger.Replica.ResignLeadership(ctx, successor); err != nil && ctx.Err() == nil {
