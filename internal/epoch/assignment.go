@@ -26,8 +26,14 @@ const (
 
 const lagPollInterval = 500 * time.Millisecond
 
-// suspects maps a node to the time of its last failure.
+// suspects maps each node whose last call failed to the time of that failure.
 type suspects map[uint64]time.Time
+
+func (s suspects) recordOutcome(node uint64, err error) {
+	if delete(s, node); err != nil {
+		s[node] = time.Now()
+	}
+}
 
 // selectNodes returns the candidates that did not fail within duration, or all of them if most did.
 // The cause is then elsewhere, and the few others would take minutes for everyone's work.
@@ -72,7 +78,7 @@ type peerCall struct {
 	request, reply proto.Message
 }
 
-// callPeers makes the calls in parallel and adds the nodes that fail to failed.
+// callPeers makes the calls in parallel, one for each node, and records their outcomes in failed.
 func (d *driver) callPeers(ctx context.Context, method transport.Method, calls []peerCall, failed suspects, timeout time.Duration) (nodeDurations, error) {
 	return d.callCurrentPeers(ctx, method, calls, failed, timeout, func(uint64) bool { return true })
 }
@@ -103,9 +109,8 @@ func (d *driver) callCurrentPeers(ctx context.Context, method transport.Method, 
 	running.Wait()
 	finished := nodeDurations{}
 	for index, call := range calls {
-		finished[call.node] = max(finished[call.node], durations[index])
-		if errs[index] != nil {
-			failed[call.node] = time.Now()
+		finished[call.node] = durations[index]
+		if failed.recordOutcome(call.node, errs[index]); errs[index] != nil {
 			errs[index] = fmt.Errorf("%s on node %d: %w", method.Name, call.node, errs[index])
 		}
 	}

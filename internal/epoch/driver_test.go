@@ -13,6 +13,18 @@ func TestFailureOfMostOwnersExcludesNone(t *testing.T) {
 	}
 }
 
+func TestOwnerThatFailsAfterAFailureOfAllIsExcludedAlone(t *testing.T) {
+	candidates, failed := []uint64{1, 2, 3, 4}, suspects{}
+	for _, outcomes := range [][]error{slices.Repeat([]error{errDegradedLink}, 4), {nil, nil, nil, errDegradedLink}} {
+		for index, err := range outcomes {
+			failed.recordOutcome(candidates[index], err)
+		}
+	}
+	if owners := failed.selectNodes(candidates, time.Hour); !slices.Equal(owners, candidates[:3]) {
+		t.Errorf("the owners are %v, expected %v", owners, candidates[:3])
+	}
+}
+
 func TestLossOfAWorkerClearsTheSuspicionOfOwners(t *testing.T) {
 	d := &driver{suspectWorkers: suspects{}, suspectOwners: suspects{}}
 	for _, step := range []struct{ failedOwners, available, expectedOwners []uint64 }{

@@ -32,7 +32,7 @@ func (d *driver) listHeldGroups(view *ledger.View, state *catalog.State, seal *l
 		return nil
 	}
 	modelBytes := float64(cmp.Or(d.StepBytes, 4*state.Layout.ParameterCount))
-	workers, owners := d.selectCandidates(d.Capacity.SelectWorkers(d.listAvailableVoters()), d.Capacity.SelectOwners)
+	workers, owners := d.selectCandidates(d.Capacity.SelectWorkers(d.links.listUsableVoters()), d.Capacity.SelectOwners)
 	limits := sealLimits{
 		modelBytes: modelBytes, elapsedSeconds: catalog.ConvertToSeconds(seal.ElapsedMilliseconds),
 		waitLimitSeconds: computeWaitLimit(modelBytes, state.Settings.Grouping.RetireAfterSeconds),

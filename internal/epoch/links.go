@@ -69,16 +69,24 @@ func (m *linkMonitor) endEpoch() {
 	m.epochDeadline = time.Time{}
 }
 
-// beginAttempt returns the available voters that are not excluded, or all of them instead of none.
-// cancel, which may be nil, is called if one of them is excluded later.
-func (m *linkMonitor) beginAttempt(cancel context.CancelCauseFunc) []uint64 {
+// listUsableVoters returns the available voters that are not excluded, or all of them instead of none.
+func (m *linkMonitor) listUsableVoters() []uint64 {
 	available := m.listAvailableVoters()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.cancelAttempt, m.attemptNodes = cancel, subtractNodes(available, m.excludedNodes); len(m.attemptNodes) == 0 {
-		return available
+	if usable := subtractNodes(available, m.excludedNodes); len(usable) > 0 {
+		return usable
 	}
-	return m.attemptNodes
+	return available
+}
+
+// beginAttempt returns listUsableVoters. cancel, which may be nil, is called if one of them is excluded later.
+func (m *linkMonitor) beginAttempt(cancel context.CancelCauseFunc) []uint64 {
+	usable := m.listUsableVoters()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cancelAttempt, m.attemptNodes = cancel, subtractNodes(usable, m.excludedNodes)
+	return usable
 }
 
 func (m *linkMonitor) setExcludedNodes(excluded []uint64, mayExclude bool) {

@@ -226,7 +226,7 @@ func (r *Runner) gatherPartialSums(
 			duration := time.Since(startTime)
 			mutex.Lock()
 			defer mutex.Unlock()
-			durations[worker] = max(durations[worker], duration)
+			durations[worker] = duration
 			if err := r.arithmetic.Acquire(ctx, 1); err != nil {
 				return err
 			}

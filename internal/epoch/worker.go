@@ -108,7 +108,8 @@ func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.
 	if slice := sealed.cutSlices(request.Assignment)[r.NodeID]; slice != nil && sealed.findSliceSum(slice.digest) == nil {
 		sealed.setSliceSum(nil)
 		sum, err := r.sumSlice(ctx, sealed, slice)
-		if err != nil {
+		// A cancelled attempt must not replace the sum of the next one.
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, fmt.Errorf("sum %d updates: %w", len(slice.updateIndexes), err)
 		}
 		sealed.setSliceSum(sum)
