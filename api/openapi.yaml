@@ -35,6 +35,8 @@ paths:
       description: |
         The body is the initial model. A tensor `__signature_scale__.NAME` scales the gradient of NAME in signatures.
         The `__metadata__` key `acfl` holds a TaskOptions object as a JSON string.
+        The key `acfl_shared_statistics` holds a JSON array of frozen running statistics that a new task averages instead,
+        unless it is private or their initial values are out of range.
         The same task again gives 200, and a different one `task_conflict`.
       security: [admin: []]
       parameters:
