@@ -32,8 +32,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/objectstore"
 )
@@ -208,16 +207,7 @@ func (r Repository) readObject(ctx context.Context, name objectName) ([]byte, er
 
 // visitInParallel stops at the first error.
 func visitInParallel[Item any](ctx context.Context, items []Item, visit func(ctx context.Context, index int, item Item) error) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(parallelObjectCount)
-	for index, item := range items {
-		if groupContext.Err() != nil {
-			break
-		}
-		group.Go(func() error { return visit(groupContext, index, item) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
+	return syncutil.RunInParallel(ctx, len(items), parallelObjectCount, func(ctx context.Context, index int) error {
+		return visit(ctx, index, items[index])
+	})
 }
