@@ -83,7 +83,8 @@ type Release struct {
 	DroppedUpdateCount uint64 `json:"dropped_update_count"`
 	// ReportCount is the number of clients that have reported in the open trial.
 	ReportCount int `json:"report_count"`
-	// EvaluatorShare is the share of recent updates whose clients offered to evaluate. While requests stay unanswered, only confirmed offers count.
+	// EvaluatorShare is the share of recent updates whose clients offered to evaluate.
+	// While requests stay unanswered, only confirmed offers count.
 	EvaluatorShare float64 `json:"evaluator_share"`
 	// LastTrial is nil until a trial has ended, and after one of fewer than min_release_clients clients.
 	LastTrial *Trial `json:"last_trial"`

@@ -73,7 +73,8 @@ type UploadRequest struct {
 	ExampleCount uint32
 	// IsCohortMember is set if the client's token enrolls it in the grouping cohort of private tasks.
 	IsCohortMember bool
-	// DeclaredDigest is the first four bytes of DigestParameter, or 0. It is not verified, and only identifies the upload to its own client.
+	// DeclaredDigest is the first four bytes of DigestParameter, or 0.
+	// It is not verified, and only identifies the upload to its own client.
 	DeclaredDigest uint32
 	Body           []byte
 }

@@ -62,7 +62,8 @@ type GroupStatistics struct {
 	ClippedShare float64 `json:"clipped_share"`
 	// ExcludedShare is the share of recent updates that were all zeros, or trained from a model that a rollback discarded.
 	ExcludedShare float64 `json:"excluded_share"`
-	// UnreleasedUpdateCount is the number of applied updates that are still buffered for the candidate. It keeps growing if learning has stalled.
+	// UnreleasedUpdateCount is the number of applied updates that are still buffered for the candidate.
+	// It keeps growing if learning has stalled.
 	UnreleasedUpdateCount uint64 `json:"unreleased_update_count"`
 }
 

@@ -18,7 +18,8 @@ var taskNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,62}$`)
 // ValidateTaskName returns a Problem unless name can be the name of a task.
 func ValidateTaskName(name string) error {
 	if !taskNamePattern.MatchString(name) {
-		return NewProblem(CodeInvalidRequest, `task name %.80q must have 1 to 63 lowercase letters, digits, "-" or "_", and start with a letter or a digit`, name)
+		return NewProblem(CodeInvalidRequest,
+			`task name %.80q must have 1 to 63 lowercase letters, digits, "-" or "_", and start with a letter or a digit`, name)
 	}
 	return nil
 }

@@ -220,12 +220,14 @@ func printBackupResult(output io.Writer, result backupResult) {
 		fmt.Fprintln(output, "No task has a model")
 	}
 	for _, backup := range result.Backups {
-		fmt.Fprintf(output, "Verified backup %s of task %s: %d bytes, of which %d were new\n", backup.ID, backup.Task, backup.ByteCount, backup.WrittenByteCount)
+		fmt.Fprintf(output, "Verified backup %s of task %s: %d bytes, of which %d were new\n",
+			backup.ID, backup.Task, backup.ByteCount, backup.WrittenByteCount)
 		if len(backup.DeletedIDs) > 0 {
 			fmt.Fprintf(output, "Deleted %s\n", strings.Join(backup.DeletedIDs, ", "))
 		}
 		if backup.DamagedObjectCount > 0 {
-			fmt.Fprintf(output, "Earlier backups had %d damaged objects; run \"acfl backups DESTINATION --verify\"\n", backup.DamagedObjectCount)
+			fmt.Fprintf(output, "Earlier backups had %d damaged objects; run \"acfl backups DESTINATION --verify\"\n",
+				backup.DamagedObjectCount)
 		}
 	}
 	if len(result.OtherTasks) > 0 {

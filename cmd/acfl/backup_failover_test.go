@@ -15,7 +15,8 @@ import (
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-// startBackupProxies returns the flags for a proxy in front of each node. A backup's reply ends before its last byte if interrupt returns true.
+// startBackupProxies returns the flags for a proxy in front of each node.
+// A backup's reply ends before its last byte if interrupt returns true.
 func (c *testCluster) startBackupProxies(interrupt func(nodeID uint64) bool) []any {
 	var endpoints []string
 	for _, node := range c.GetNodes() {
@@ -50,7 +51,8 @@ func TestBackupContinuesAfterItsNodeIsKilled(t *testing.T) {
 	var requestCount atomic.Int64
 	backUp := []any{"backup", "--to", destination}
 
-	c.requireFailure("the backup was interrupted", append(backUp, c.startBackupProxies(func(uint64) bool { return requestCount.Add(1) > 0 })...)...)
+	c.requireFailure("the backup was interrupted",
+		append(backUp, c.startBackupProxies(func(uint64) bool { return requestCount.Add(1) > 0 })...)...)
 	runCount := requestCount.Swap(0)
 	require.True(t, runCount == maxBackupRunCount, "the command ends after %d runs, expected %d", runCount, maxBackupRunCount)
 

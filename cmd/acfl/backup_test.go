@@ -91,7 +91,9 @@ func startS3Server(t *testing.T, accessKey, secretKey string) *url.URL {
 	require.NoError(t, listener.Close())
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "backups"), 0o700))
 	server := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--address", listener.Addr().String(), directory)
-	server.Env = []string{"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + accessKey, "MINIO_ROOT_PASSWORD=" + secretKey, "MINIO_UPDATE=off", "MINIO_BROWSER=off"}
+	server.Env = []string{
+		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + accessKey, "MINIO_ROOT_PASSWORD=" + secretKey, "MINIO_UPDATE=off", "MINIO_BROWSER=off",
+	}
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
 	address := &url.URL{Scheme: "http", Host: listener.Addr().String()}
@@ -130,7 +132,8 @@ func TestS3BackupSurvivesInterruptedUploads(t *testing.T) {
 		proxy.ServeHTTP(writer, request)
 	}))
 	defer front.Close()
-	authorityFile := writeTestFile(t, filepath.Join(t.TempDir(), "ca.pem"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: front.Certificate().Raw}))
+	authorityFile := writeTestFile(t, filepath.Join(t.TempDir(), "ca.pem"),
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: front.Certificate().Raw}))
 	source, target := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil)
 	source.createTask()
 	newCommand := func(secretKey string, arguments ...string) *exec.Cmd {
@@ -142,7 +145,8 @@ func TestS3BackupSurvivesInterruptedUploads(t *testing.T) {
 	requireOutput := func(expected string, command *exec.Cmd) {
 		t.Helper()
 		output, err := command.CombinedOutput()
-		require.True(t, strings.Contains(string(output), expected), "%v printed %q (%v), expected %q", command.Args[1:], output, err, expected)
+		require.True(t, strings.Contains(string(output), expected),
+			"%v printed %q (%v), expected %q", command.Args[1:], output, err, expected)
 	}
 	backUp := []string{"backup", "--all-tasks", "--to", destination, "--keep", "1", "--operator-dir", source.GetOperatorDirectory()}
 	requireOutput(objectstore.SecretKeyVariable, newCommand("", backUp...))
@@ -162,6 +166,7 @@ func TestS3BackupSurvivesInterruptedUploads(t *testing.T) {
 		requireOutput("default", newCommand(secretKey, "backups", destination, "--verify"))
 	}
 	requireOutput("Deleted", newCommand(secretKey, backUp...))
-	requireOutput("restored the backup", newCommand(secretKey, "restore", "--from", destination, "--operator-dir", target.GetOperatorDirectory()))
+	requireOutput("restored the backup",
+		newCommand(secretKey, "restore", "--from", destination, "--operator-dir", target.GetOperatorDirectory()))
 	target.requireAppliedCount(1)
 }

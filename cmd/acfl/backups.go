@@ -30,7 +30,8 @@ func newBackupsCommand() *cobra.Command {
 	}, func(output io.Writer, list backupList) {
 		fmt.Fprintln(output, "TASK\tBACKUP\tTIME\tVERSION\tBYTES")
 		for _, backup := range list.Backups {
-			fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\n", backup.Task, backup.ID, backup.Time.Format(time.RFC3339), backup.Version, backup.ByteCount)
+			fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\n", backup.Task, backup.ID,
+				backup.Time.Format(time.RFC3339), backup.Version, backup.ByteCount)
 		}
 	})
 }

@@ -58,7 +58,9 @@ func (r *Runner) listAvailableVoters() (voters []uint64) {
 }
 
 func (r *Runner) listReachableVoters() []uint64 {
-	return slices.DeleteFunc(slices.Clone(r.Ledger.GetView().Control.Voters), func(voter uint64) bool { return !r.Transport.IsReachable(voter) })
+	return slices.DeleteFunc(slices.Clone(r.Ledger.GetView().Control.Voters), func(voter uint64) bool {
+		return !r.Transport.IsReachable(voter)
+	})
 }
 
 // selectCandidates returns the nodes that may be workers, and those that may be owners.
@@ -79,12 +81,16 @@ type peerCall struct {
 }
 
 // callPeers makes the calls in parallel, one for each node, and records their outcomes in failed.
-func (d *driver) callPeers(ctx context.Context, method transport.Method, calls []peerCall, failed suspects, timeout time.Duration) (nodeDurations, error) {
+func (d *driver) callPeers(
+	ctx context.Context, method transport.Method, calls []peerCall, failed suspects, timeout time.Duration,
+) (nodeDurations, error) {
 	return d.callCurrentPeers(ctx, method, calls, failed, timeout, func(uint64) bool { return true })
 }
 
 // callCurrentPeers is callPeers that also cancels the call of a node once isCurrent returns false for it.
-func (d *driver) callCurrentPeers(ctx context.Context, method transport.Method, calls []peerCall, failed suspects, timeout time.Duration, isCurrent func(node uint64) bool) (nodeDurations, error) {
+func (d *driver) callCurrentPeers(
+	ctx context.Context, method transport.Method, calls []peerCall, failed suspects, timeout time.Duration, isCurrent func(node uint64) bool,
+) (nodeDurations, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	errs, durations, startTime := make([]error, len(calls)), make([]time.Duration, len(calls)), time.Now()
@@ -131,7 +137,9 @@ func (d *driver) sumSlices(
 
 // advanceSeeds returns the owners' combined replies. The first attempt does not wait for an owner that falls behind the cluster:
 // its disk is probably slow, and the timeout plus a second attempt can exceed capacity.StallTimeout.
-func (d *driver) advanceSeeds(ctx context.Context, seedsByOwner map[uint64][]uint64, template *epochpb.AdvanceSeedsRequest, timeout time.Duration, isFirstAttempt bool) (*epochpb.AdvanceSeedsReply, nodeDurations, error) {
+func (d *driver) advanceSeeds(
+	ctx context.Context, seedsByOwner map[uint64][]uint64, template *epochpb.AdvanceSeedsRequest, timeout time.Duration, isFirstAttempt bool,
+) (*epochpb.AdvanceSeedsReply, nodeDurations, error) {
 	var calls []peerCall
 	var replies []*epochpb.AdvanceSeedsReply
 	for owner, seeds := range seedsByOwner {

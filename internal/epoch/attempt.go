@@ -27,7 +27,8 @@ type attemptState struct {
 	// count includes the running attempt.
 	count       int
 	stepTimeout time.Duration
-	// wasInterrupted is set once the link monitor has ended an attempt. It ends no further one, so unsteady links cannot prevent publication.
+	// wasInterrupted is set once the link monitor has ended an attempt.
+	// It ends no further one, so unsteady links cannot prevent publication.
 	wasInterrupted bool
 	stepFailures   failureTimer
 	edits          editFailures

@@ -12,7 +12,8 @@ import (
 // A payload is the body of an update, or one Zstandard frame of it. The two are distinct,
 // because a body starts with the length of its header, and the frame's magic number exceeds any body's length.
 
-// compressionBlockBytes gives the limits, the scales and each packing of a packed tensor their own Huffman table. See journal/peer-bytes.md.
+// compressionBlockBytes gives the limits, the scales and each packing of a packed tensor their own Huffman table.
+// See journal/peer-bytes.md.
 const compressionBlockBytes = 16 << 10
 
 // The options are constants, so the constructors cannot fail.

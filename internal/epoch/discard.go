@@ -19,7 +19,9 @@ import (
 
 // listDiscards returns the pending discards of view, oldest first.
 func listDiscards(view *ledger.View) []*ledgerpb.Operation {
-	return slices.DeleteFunc(slices.Clone(view.Control.PendingOperations), func(operation *ledgerpb.Operation) bool { return !isDiscard(operation) })
+	return slices.DeleteFunc(slices.Clone(view.Control.PendingOperations), func(operation *ledgerpb.Operation) bool {
+		return !isDiscard(operation)
+	})
 }
 
 func isDiscard(operation *ledgerpb.Operation) bool { return operation.DiscardEpoch != 0 }

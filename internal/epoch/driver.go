@@ -91,7 +91,10 @@ func (r *Runner) driveEpochs(ctx context.Context, replacedVersion uint64) {
 		_, _ = r.Ledger.WaitForView(ctx, isReplaced)
 	})
 	reviewer := newBackgroundReviewer(func(state *catalog.State) (int, int) { return r.Capacity.GetGroupLimits(ctx, state) })
-	d := &driver{Runner: r, reviewer: reviewer, links: newLinkMonitor(r), suspectWorkers: suspects{}, suspectOwners: suspects{}, countedTime: time.Now()}
+	d := &driver{
+		Runner: r, reviewer: reviewer, links: newLinkMonitor(r),
+		suspectWorkers: suspects{}, suspectOwners: suspects{}, countedTime: time.Now(),
+	}
 	d.scheduler = newScheduler()
 	defer d.reviewer.running.Wait()
 	d.reviewer.running.Go(func() { d.restoreSamples(ctx) })

@@ -36,16 +36,23 @@ type editor struct {
 	groupOperations []*ledgerpb.Operation
 }
 
-func newEditor(sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, control *ledgerpb.Control, findSplit engine.SplitFinder, failures *editFailures) *editor {
+func newEditor(
+	sealed *sealedEpoch, advanced *epochpb.AdvanceSeedsReply, control *ledgerpb.Control, findSplit engine.SplitFinder, failures *editFailures,
+) *editor {
 	publish := &ledgerpb.Publish{
 		Epoch:        sealed.number,
 		Generation:   control.GetGeneration(),
 		RestartCount: control.GetSealed().GetRestartCount(),
-		Seeds:        slices.SortedFunc(slices.Values(advanced.Seeds), func(left, right *ledgerpb.Seed) int { return cmp.Compare(left.Id, right.Id) }),
-		NextSeedId:   sealed.view.Catalog.NextSeedId,
-		Tallies:      advanced.Tallies,
+		Seeds: slices.SortedFunc(slices.Values(advanced.Seeds), func(left, right *ledgerpb.Seed) int {
+			return cmp.Compare(left.Id, right.Id)
+		}),
+		NextSeedId: sealed.view.Catalog.NextSeedId,
+		Tallies:    advanced.Tallies,
 	}
-	return &editor{findSplit: findSplit, names: newNameEditor(sealed.view), sealed: sealed, settings: sealed.state.Settings, publish: publish, failures: failures, resetLearners: advanced.ResetLearners}
+	return &editor{
+		findSplit: findSplit, names: newNameEditor(sealed.view), sealed: sealed, settings: sealed.state.Settings,
+		publish: publish, failures: failures, resetLearners: advanced.ResetLearners,
+	}
 }
 
 // editCatalog completes the Publish command of e, and replicates the blobs that its events create.
@@ -97,7 +104,8 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, view *ledger.View) 
 // recordProposalFailure blames the operations only if the ledger has refused the content of the Publish command.
 // Neither a timeout nor a new membership generation or a restart is their fault.
 func (e *editor) recordProposalFailure(cause error, control *ledgerpb.Control) {
-	if errors.Is(cause, ledger.ErrRejected) && control.Generation == e.publish.Generation && control.Sealed.GetRestartCount() == e.publish.RestartCount {
+	if errors.Is(cause, ledger.ErrRejected) && control.Generation == e.publish.Generation &&
+		control.Sealed.GetRestartCount() == e.publish.RestartCount {
 		e.failures.recordCause(cause, e.groupOperations...)
 	}
 }
@@ -166,7 +174,8 @@ func (e *editor) encodeSeeds(ctx context.Context, stepped *engine.State) (*catal
 	bases := map[uint64][]*ledgerpb.Base{}
 	for _, record := range e.publish.Seeds {
 		bases[record.Id] = record.Bases
-		if seed := edited.Pool.GetSeed(record.Id); seed != nil && !slices.Contains(e.sealed.state.ResetSeedIDs, seed.ID) && slices.Equal(seed.Centroid, stepped.Pool.GetSeed(record.Id).Centroid) {
+		if seed := edited.Pool.GetSeed(record.Id); seed != nil && !slices.Contains(e.sealed.state.ResetSeedIDs, seed.ID) &&
+			slices.Equal(seed.Centroid, stepped.Pool.GetSeed(record.Id).Centroid) {
 			unchangedCentroids[record.Id] = record.Centroid
 		}
 	}

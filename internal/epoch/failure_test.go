@@ -32,17 +32,22 @@ func planReleasingEpoch(t *testing.T) *sealedEpoch {
 	parsed := sumTestSlice(t, 0, testUpdateCount).sealed.state.Task
 	state := engine.NewState(grouping.DefaultConfig(), engine.GetLayout(parsed), engine.Values(parsed.InitialParameters), 1)
 	state.StartAudit()
-	sealed := &sealedEpoch{number: 1, view: &ledger.View{Control: &ledgerpb.Control{}, Catalog: &ledgerpb.Catalog{}}, state: &catalog.State{State: state, Task: parsed}}
+	sealed := &sealedEpoch{number: 1, view: &ledger.View{
+		Control: &ledgerpb.Control{}, Catalog: &ledgerpb.Catalog{},
+	}, state: &catalog.State{State: state, Task: parsed}}
 	for index := range testUpdateCount {
 		sealed.updates = append(sealed.updates, grouping.Update{
-			Client: grouping.ComputeClientKey(strconv.Itoa(index)), Outcome: grouping.Outcome{Group: 1}, Balance: grouping.BalanceOne, DeltaNorm: float32(math.Sqrt(testUpdateCount)),
+			Client: grouping.ComputeClientKey(strconv.Itoa(index)), Outcome: grouping.Outcome{Group: 1},
+			Balance: grouping.BalanceOne, DeltaNorm: float32(math.Sqrt(testUpdateCount)),
 		})
 	}
 	sealed.plan = state.PlanEpoch(sealed.updates, nil, 0)
 	return sealed
 }
 
-func advanceFirstGroup(t *testing.T, sealed *sealedEpoch, deltaValue float64, isDiscardAllowed bool) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
+func advanceFirstGroup(
+	t *testing.T, sealed *sealedEpoch, deltaValue float64, isDiscardAllowed bool,
+) (*ledgerpb.Seed, *ledgerpb.Tally, error) {
 	s := &stepper{sealedEpoch: sealed, batch: &catalog.Batch{}, reportDeferral: func(uint64, error) {}}
 	if isDiscardAllowed {
 		sealed.discards = []*ledgerpb.Operation{{DiscardEpoch: sealed.number}}
@@ -79,7 +84,8 @@ func TestUpdatesThatCannotBeBufferedNeedADiscard(t *testing.T) {
 	record, tally, err := advanceFirstGroup(t, sealed, math.Inf(1), true)
 	require.NoError(t, err)
 	if record.BufferedUpdateCount != 0 || tally.AppliedCount != 0 || tally.DiscardedCount != testUpdateCount {
-		t.Errorf("the group has %d buffered updates and tally %v, expected only %d discarded ones", record.BufferedUpdateCount, tally, testUpdateCount)
+		t.Errorf("the group has %d buffered updates and tally %v, expected only %d discarded ones",
+			record.BufferedUpdateCount, tally, testUpdateCount)
 	}
 }
 
@@ -93,7 +99,9 @@ func newFailingEditor(t *testing.T, failures *editFailures) *editor {
 }
 
 func encodeMerge(group, successor uint64) *ledgerpb.Operation {
-	return &ledgerpb.Operation{Id: []byte{byte(group)}, Request: require.Value(json.Marshal(api.Operation{Type: api.EventMerge, Group: group, Successor: successor}))}
+	return &ledgerpb.Operation{Id: []byte{byte(group)}, Request: require.Value(json.Marshal(api.Operation{
+		Type: api.EventMerge, Group: group, Successor: successor,
+	}))}
 }
 
 func expectOnlyGroupOneUnmerged(t *testing.T, e *editor) {

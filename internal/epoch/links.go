@@ -56,7 +56,8 @@ func (m *linkMonitor) beginEpoch(timeout time.Duration) {
 	}
 }
 
-// extendEpoch postpones the time at which the epoch is overdue. A probe takes bytes from the links of a large epoch, and mistakes their load for a fault.
+// extendEpoch postpones the time at which the epoch is overdue.
+// A probe takes bytes from the links of a large epoch, and mistakes their load for a fault.
 func (m *linkMonitor) extendEpoch(duration time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

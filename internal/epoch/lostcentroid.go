@@ -11,7 +11,8 @@ import (
 	"github.com/acfl/acfl/internal/storage/sample/samplepb"
 )
 
-// estimateCentroids moves each group of state.ResetSeedIDs among the mutable seeds to the stored samples of its clients, or else to the anchor of its head.
+// estimateCentroids moves each group of state.ResetSeedIDs among the mutable seeds to the stored samples of its
+// clients, or else to the anchor of its head.
 // Those clients would leave a random centroid, and lose the group's model.
 func (d *driver) estimateCentroids(ctx context.Context, state *catalog.State, seeds []*grouping.Seed) {
 	if len(state.ResetSeedIDs) == 0 {

@@ -42,7 +42,9 @@ func (e *editor) executeOperation(ctx context.Context, operation *ledgerpb.Opera
 			return cause
 		}
 	}
-	return engine.RejectionError{Reason: fmt.Errorf("the operation could not be carried out within %v: %w", persistentFailureDuration, cause)}
+	return engine.RejectionError{
+		Reason: fmt.Errorf("the operation could not be carried out within %v: %w", persistentFailureDuration, cause),
+	}
 }
 
 // executeRequest adds at least one event, unless it fails.

@@ -46,7 +46,9 @@ func (e *sealedEpoch) splitIntoChunks(seeds []uint64) [][]uint64 {
 	return chunks
 }
 
-func (r *Runner) handleAdvanceSeeds(ctx context.Context, _ uint64, request *epochpb.AdvanceSeedsRequest) (*epochpb.AdvanceSeedsReply, error) {
+func (r *Runner) handleAdvanceSeeds(
+	ctx context.Context, _ uint64, request *epochpb.AdvanceSeedsRequest,
+) (*epochpb.AdvanceSeedsReply, error) {
 	sealed, err := r.loadSealedEpoch(ctx, request.Epoch, request.DiscardCount)
 	if err != nil {
 		return nil, err
@@ -219,7 +221,9 @@ func (r *Runner) gatherPartialSums(
 			}
 			defer r.fetching.Release(replyBytes)
 			var reply epochpb.GetPartialSumsReply
-			query := &epochpb.GetPartialSumsRequest{Epoch: sealed.number, SliceDigest: slice.digest, Seeds: seeds, DiscardCount: sealed.countDiscards()}
+			query := &epochpb.GetPartialSumsRequest{
+				Epoch: sealed.number, SliceDigest: slice.digest, Seeds: seeds, DiscardCount: sealed.countDiscards(),
+			}
 			if err := transport.CallProto(ctx, r.Transport, worker, methodGetPartialSums, query, &reply); err != nil {
 				return fmt.Errorf("get partial sums from node %d: %w", worker, err)
 			}

@@ -144,7 +144,9 @@ func (b *backgroundReviewer) queueErasures(clients []grouping.ClientKey) {
 	b.queueMutex.Lock()
 	defer b.queueMutex.Unlock()
 	b.queuedErasures = append(b.queuedErasures, clients...)
-	b.queuedSamples = slices.DeleteFunc(b.queuedSamples, func(sample queuedSample) bool { return slices.Contains(clients, sample.update.Client) })
+	b.queuedSamples = slices.DeleteFunc(b.queuedSamples, func(sample queuedSample) bool {
+		return slices.Contains(clients, sample.update.Client)
+	})
 }
 
 // collectIntents returns the intents of the last review, or none if it is still running.

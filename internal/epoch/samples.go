@@ -34,7 +34,9 @@ func decodeSignature(body []byte, size int) ([]float32, error) {
 }
 
 // fetchSamples asks one worker at a time. Raft's messages would queue behind simultaneous replies on the leader's link.
-func (d *driver) fetchSamples(ctx context.Context, sealed *sealedEpoch, cut map[uint64]*updateSlice, timeout time.Duration) (samples []*epochpb.Sample, err error) {
+func (d *driver) fetchSamples(
+	ctx context.Context, sealed *sealedEpoch, cut map[uint64]*updateSlice, timeout time.Duration,
+) (samples []*epochpb.Sample, err error) {
 	for worker, slice := range cut {
 		var reply epochpb.GetSamplesReply
 		request := &epochpb.GetSamplesRequest{Epoch: sealed.number, SliceDigest: slice.digest, DiscardCount: sealed.countDiscards()}

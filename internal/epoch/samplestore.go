@@ -62,7 +62,8 @@ func (r *Runner) MaintainSamples(ctx context.Context) {
 	}
 }
 
-// findSampledClient returns nil if the client was erased after the record's update, or has been absent for so long that its group may have retired.
+// findSampledClient returns nil if the client was erased after the record's update, or has been absent for so long that
+// its group may have retired.
 func (r *Runner) findSampledClient(state *catalog.State, record *samplepb.Record) *ledgerpb.Client {
 	client, err := state.View.ReadClient(r.Ledger.Replica, record.Client)
 	// An erasure clears Index until the next update, and ErasedEpoch outlasts that.
@@ -101,7 +102,9 @@ func (d *driver) restoreSamples(ctx context.Context) {
 }
 
 // collectRecords repeats fetchRecords for each node until its result is final, and observeRecords until it has accepted each record.
-func collectRecords(ctx context.Context, nodes []uint64, fetchRecords func(node uint64) (_ []*samplepb.Record, isFinal bool), observeRecords func([]*samplepb.Record) error) {
+func collectRecords(
+	ctx context.Context, nodes []uint64, fetchRecords func(node uint64) (_ []*samplepb.Record, isFinal bool), observeRecords func([]*samplepb.Record) error,
+) {
 	pending := slices.Clone(nodes)
 	var records []*samplepb.Record
 	for {
@@ -143,7 +146,8 @@ func (d *driver) observeRecords(ctx context.Context, records []*samplepb.Record)
 		}
 		if client := d.findSampledClient(state, record); client != nil {
 			formerGroup := state.View.ResolveFormerGroup(client.FormerGroup)
-			d.reviewer.reviewer.Restore(state.Pool, grouping.ClientKey(record.Client), formerGroup, signature, record.ArrivedAt, record.SeenAt)
+			d.reviewer.reviewer.Restore(state.Pool, grouping.ClientKey(record.Client),
+				formerGroup, signature, record.ArrivedAt, record.SeenAt)
 		}
 	}
 	d.reviewer.hasRestoredSamples.Store(true)

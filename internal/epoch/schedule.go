@@ -31,7 +31,8 @@ type backlog struct {
 	bodyBytes    float64
 	// waitedSeconds is the task time since the epoch of the oldest update was opened.
 	waitedSeconds float64
-	// isFlushed is set if a flush waits for one of the updates. isForced is set if an erasure or an operation does, and overrides all limits.
+	// isFlushed is set if a flush waits for one of the updates.
+	// isForced is set if an erasure or an operation does, and overrides all limits.
 	isFlushed, isForced bool
 }
 

@@ -45,7 +45,8 @@ func (r scheduleRun) simulateEpochs(t require.TestingT, durationSeconds float64)
 	s, backlogs, arrivedCounts := newScheduler(), map[uint64]*backlog{}, make([]float64, r.groupCount)
 	limits := sealLimits{
 		modelBytes: r.modelBytes, uploadedBytes: r.uploadBytes * r.updatesPerSecond * r.intervalSeconds, elapsedSeconds: r.intervalSeconds,
-		waitLimitSeconds: computeWaitLimit(r.modelBytes, math.Inf(1)), maxStepCount: r.maxStepCount, ownerCount: r.ownerCount, maxHeldCount: r.maxHeldCount,
+		waitLimitSeconds: computeWaitLimit(r.modelBytes, math.Inf(1)),
+		maxStepCount:     r.maxStepCount, ownerCount: r.ownerCount, maxHeldCount: r.maxHeldCount,
 	}
 	for epoch := range int(durationSeconds / r.intervalSeconds) {
 		for rank := range r.groupCount {
@@ -85,19 +86,23 @@ func TestStepsFollowTheUploadsAndStarveNoGroup(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		ownerCount, ownerStepCount := rapid.IntRange(1, 24).Draw(t, "owners"), rapid.IntRange(1, 4).Draw(t, "steps of an owner")
 		r := scheduleRun{
-			groupCount: rapid.IntRange(1, 100).Draw(t, "groups"), ownerCount: ownerCount, maxStepCount: ownerCount * ownerStepCount, maxHeldCount: math.MaxInt,
-			modelBytes: rapid.Float64Range(1e4, 1.4e8).Draw(t, "model bytes"), updatesPerSecond: rapid.Float64Range(0.1, 2000).Draw(t, "rate"),
-			intervalSeconds: rapid.Float64Range(2, 10).Draw(t, "interval"),
+			groupCount: rapid.IntRange(1, 100).Draw(t, "groups"), ownerCount: ownerCount,
+			maxStepCount: ownerCount * ownerStepCount, maxHeldCount: math.MaxInt,
+			modelBytes:       rapid.Float64Range(1e4, 1.4e8).Draw(t, "model bytes"),
+			updatesPerSecond: rapid.Float64Range(0.1, 2000).Draw(t, "rate"),
+			intervalSeconds:  rapid.Float64Range(2, 10).Draw(t, "interval"),
 		}
 		r.uploadBytes = r.modelBytes / rapid.Float64Range(1, 32).Draw(t, "compression")
 		result, waitLimit := r.simulateEpochs(t, durationSeconds), computeWaitLimit(r.modelBytes, math.Inf(1))
 		require.True(t, result.maxOwnerStepCount <= ownerStepCount, "an owner has %d steps in one epoch", result.maxOwnerStepCount)
-		paidBytes := max(r.uploadBytes*r.updatesPerSecond/uploadBytesPerStepByte, minStepBytesPerSecond) + (maxSavedBytes+r.modelBytes)/durationSeconds
+		paidBytes := max(r.uploadBytes*r.updatesPerSecond/uploadBytesPerStepByte, minStepBytesPerSecond) +
+			(maxSavedBytes+r.modelBytes)/durationSeconds
 		maxRate := paidBytes/r.modelBytes + float64(r.groupCount)/waitLimit
 		require.True(t, result.stepsPerSecond <= maxRate, "%.2f steps a second, expected at most %.2f", result.stepsPerSecond, maxRate)
 		// At worst all groups are overdue together, and have one owner.
 		maxSeconds := waitLimit + r.intervalSeconds*float64(r.groupCount/ownerStepCount+2)
-		require.True(t, result.maxWaitedSeconds <= maxSeconds, "a group waits %.0f s, expected at most %.0f", result.maxWaitedSeconds, maxSeconds)
+		require.True(t, result.maxWaitedSeconds <= maxSeconds,
+			"a group waits %.0f s, expected at most %.0f", result.maxWaitedSeconds, maxSeconds)
 	})
 }
 
@@ -115,12 +120,14 @@ func TestScheduleHoldsAboutTheFewestUpdatesForItsSteps(t *testing.T) {
 		result := r.simulateEpochs(t, 3600)
 		minCount := r.updatesPerSecond / harmonicSum * rootSum * rootSum / result.stepsPerSecond / 2
 		t.Logf("%+v: %+v; the optimal mean is %.0f", r, result, minCount)
-		require.True(t, float64(result.maxHeldCount) < 1.25*minCount, "%+v holds %d updates, and the optimum is %.0f", r, result.maxHeldCount, minCount)
+		require.True(t, float64(result.maxHeldCount) < 1.25*minCount,
+			"%+v holds %d updates, and the optimum is %.0f", r, result.maxHeldCount, minCount)
 
 		r.maxHeldCount = result.maxHeldCount * 3 / 4
 		limited := r.simulateEpochs(t, 3600)
 		// The limit on the steps of one epoch can leave a part of its updates to the next.
-		require.True(t, limited.maxHeldCount <= r.maxHeldCount+int(r.updatesPerSecond*r.intervalSeconds/4), "%+v holds %d updates", r, limited.maxHeldCount)
+		require.True(t, limited.maxHeldCount <= r.maxHeldCount+int(r.updatesPerSecond*r.intervalSeconds/4),
+			"%+v holds %d updates", r, limited.maxHeldCount)
 	}
 }
 
@@ -133,7 +140,8 @@ func TestFlushAndTheLimitOnHeldUpdatesDoNotStarveEachOther(t *testing.T) {
 		flushed := r.simulateEpochs(t, 1500)
 		maxCount, minSeconds := steady.maxHeldCount+int(r.updatesPerSecond*r.intervalSeconds), float64(r.groupCount/maxStepCount)*r.intervalSeconds
 		require.True(t, flushed.maxHeldCount <= maxCount, "%d updates are held, expected at most %d", flushed.maxHeldCount, maxCount)
-		require.True(t, flushed.flushDurationSeconds <= 2*minSeconds, "the flush takes %.0f s, expected at most %.0f", flushed.flushDurationSeconds, 2*minSeconds)
+		require.True(t, flushed.flushDurationSeconds <= 2*minSeconds,
+			"the flush takes %.0f s, expected at most %.0f", flushed.flushDurationSeconds, 2*minSeconds)
 	}
 }
 
@@ -148,7 +156,9 @@ func TestGroupsAreDueUntilTheHeldPayloadsFitInMemory(t *testing.T) {
 	for group := range uint64(3) {
 		backlogs[group] = &backlog{group: group, updateCount: int(group + 1), bodyBytes: float64(group + 1), waitedSeconds: 1}
 	}
-	limits := sealLimits{modelBytes: 1 << 30, waitLimitSeconds: 2, maxStepCount: 3, ownerCount: 1, maxHeldCount: math.MaxInt, maxHeldBytes: 3}
+	limits := sealLimits{
+		modelBytes: 1 << 30, waitLimitSeconds: 2, maxStepCount: 3, ownerCount: 1, maxHeldCount: math.MaxInt, maxHeldBytes: 3,
+	}
 	isDue := new(scheduler).selectDueGroups(backlogs, limits)
 	require.True(t, isDue[2] && len(isDue) == 1, "the due groups are %v, expected the largest one", isDue)
 }

@@ -24,7 +24,9 @@ func drawSealedEpoch(t *rapid.T) *sealedEpoch {
 		sealed.view.Catalog.Seeds = append(sealed.view.Catalog.Seeds, &ledgerpb.Seed{Id: index + 1})
 	}
 	for range rapid.IntRange(0, 200).Draw(t, "updateCount") {
-		record := &ledgerpb.Update{Ingress: testNodes.Draw(t, "ingress"), BodyBytes: rapid.Uint32Range(1, maxTestBodyBytes).Draw(t, "bodyBytes")}
+		record := &ledgerpb.Update{
+			Ingress: testNodes.Draw(t, "ingress"), BodyBytes: rapid.Uint32Range(1, maxTestBodyBytes).Draw(t, "bodyBytes"),
+		}
 		outcome := grouping.Outcome{Group: rapid.Uint64Range(1, groupCount).Draw(t, "group")}
 		sealed.view.SealedUpdates, sealed.updates = append(sealed.view.SealedUpdates, record), append(sealed.updates, grouping.Update{Outcome: outcome})
 	}

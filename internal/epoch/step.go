@@ -107,7 +107,8 @@ func (s *stepper) encodeSeed(ctx context.Context, seed *grouping.Seed, group *en
 	}
 	mayWrite := s.mode != epochpb.StepMode_STEP_MODE_DEFER_ALL && (s.plan.MayWriteModel(seed.ID) || seed.ID == s.groupWithoutBase)
 	s.store.UpdateBases(ctx, catalog.BaseUpdate{
-		Batch: s.batch, Record: record, Group: group, Previous: s.state, TaskTimeMilliseconds: s.view.GetSealedTaskTime(), MayWrite: mayWrite,
+		Batch: s.batch, Record: record, Group: group, Previous: s.state,
+		TaskTimeMilliseconds: s.view.GetSealedTaskTime(), MayWrite: mayWrite,
 	})
 	return record, nil
 }

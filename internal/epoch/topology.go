@@ -50,7 +50,9 @@ func (t topology) selectConnectedNodes(leader uint64) []uint64 {
 		return count
 	}
 	for {
-		worst := slices.MaxFunc(connected, func(left, right uint64) int { return cmp.Compare(countDegradedLinks(left), countDegradedLinks(right)) })
+		worst := slices.MaxFunc(connected, func(left, right uint64) int {
+			return cmp.Compare(countDegradedLinks(left), countDegradedLinks(right))
+		})
 		if countDegradedLinks(worst) == 0 {
 			return connected
 		}

@@ -190,7 +190,8 @@ func (e *sealedEpoch) selectSamples(updateIndexes []int) map[int]bool {
 	isNeeded, isSampled := review.SelectSamples(e.updates, elapsedSeconds), map[int]bool{}
 	for _, updateIndex := range updateIndexes {
 		// Further samples could take the reply beyond the transport's limit.
-		if isNeeded[updateIndex] && len(isSampled) < e.getSampleLimit() && !slices.Contains(e.erasedClients, e.updates[updateIndex].Client) {
+		if isNeeded[updateIndex] && len(isSampled) < e.getSampleLimit() &&
+			!slices.Contains(e.erasedClients, e.updates[updateIndex].Client) {
 			isSampled[updateIndex] = true
 		}
 	}
@@ -253,7 +254,9 @@ func (r *Runner) loadSliceSum(ctx context.Context, number, discardCount, digest 
 	return sealed, slice, nil
 }
 
-func (r *Runner) handleGetPartialSums(ctx context.Context, _ uint64, request *epochpb.GetPartialSumsRequest) (*epochpb.GetPartialSumsReply, error) {
+func (r *Runner) handleGetPartialSums(
+	ctx context.Context, _ uint64, request *epochpb.GetPartialSumsRequest,
+) (*epochpb.GetPartialSumsReply, error) {
 	sealed, slice, err := r.loadSliceSum(ctx, request.Epoch, request.DiscardCount, request.SliceDigest)
 	if err != nil {
 		return nil, err
@@ -268,7 +271,9 @@ func (r *Runner) handleGetPartialSums(ctx context.Context, _ uint64, request *ep
 	return slice.encodePartialSums(sealed, request, r.newUpdateReader(ctx, sealed))
 }
 
-func (s *sliceSum) encodePartialSums(sealed *sealedEpoch, request *epochpb.GetPartialSumsRequest, readUpdates updateReader) (*epochpb.GetPartialSumsReply, error) {
+func (s *sliceSum) encodePartialSums(
+	sealed *sealedEpoch, request *epochpb.GetPartialSumsRequest, readUpdates updateReader,
+) (*epochpb.GetPartialSumsReply, error) {
 	reply := &epochpb.GetPartialSumsReply{}
 	for _, seed := range request.Seeds {
 		sum := s.seeds[seed]

@@ -42,7 +42,9 @@ func sumTestSlice(t *testing.T, maxModelCount, parameterCount int) *testSlice {
 	require.NoError(t, err)
 	parsed, err := task.Parse(definition)
 	require.NoError(t, err)
-	s := &testSlice{sealed: &sealedEpoch{view: &ledger.View{Catalog: &ledgerpb.Catalog{}}, state: &catalog.State{Task: parsed}}, expected: seedSums{}}
+	s := &testSlice{
+		sealed: &sealedEpoch{view: &ledger.View{Catalog: &ledgerpb.Catalog{}}, state: &catalog.State{Task: parsed}}, expected: seedSums{},
+	}
 	for index := range testUpdateCount {
 		delta := make([]float32, parameterCount)
 		delta[index] = float32(index + 1)
@@ -50,8 +52,12 @@ func sumTestSlice(t *testing.T, maxModelCount, parameterCount int) *testSlice {
 		builder.AddFloats("w", []int{parameterCount}, delta, tensor.I8)
 		builder.AddFloats(api.SignatureTensor, []int{testSignatureSize}, slices.Repeat([]float32{1}, testSignatureSize), tensor.F32)
 		s.bodies = append(s.bodies, builder.Encode())
-		s.sealed.view.SealedUpdates = append(s.sealed.view.SealedUpdates, &ledgerpb.Update{Ingress: 1, BodyDigest: ComputeBodyDigest(s.bodies[index]), BodyBytes: uint32(len(s.bodies[index]))})
-		s.sealed.updates = append(s.sealed.updates, grouping.Update{Outcome: grouping.Outcome{Group: uint64(index%3 + 1)}, Balance: grouping.BalanceOne, DeltaNorm: 1})
+		s.sealed.view.SealedUpdates = append(s.sealed.view.SealedUpdates, &ledgerpb.Update{
+			Ingress: 1, BodyDigest: ComputeBodyDigest(s.bodies[index]), BodyBytes: uint32(len(s.bodies[index])),
+		})
+		s.sealed.updates = append(s.sealed.updates, grouping.Update{
+			Outcome: grouping.Outcome{Group: uint64(index%3 + 1)}, Balance: grouping.BalanceOne, DeltaNorm: 1,
+		})
 	}
 	state := engine.NewState(grouping.DefaultConfig(), engine.GetLayout(parsed), engine.Values(parsed.InitialParameters), 1)
 	slice := s.sealed.cutSlices(&epochpb.Assignment{Workers: []uint64{1}, Owners: []uint64{1}})[1]
@@ -95,7 +101,8 @@ func TestPartialSumsDoNotDependOnTheMemoryLimit(t *testing.T) {
 					actual[name] = require.Value(tensor.DecodeFloats(encoded))
 				}
 				if len(actual) == 0 || !maps.EqualFunc(actual, sum.vectors, slices.Equal) || partial.Tally.AppliedCount != 2 {
-					t.Errorf("limit of %d models: sums are %v with tally %v, expected %v from 2 updates", maxModelCount, actual, partial.Tally, sum.vectors)
+					t.Errorf("limit of %d models: sums are %v with tally %v, expected %v from 2 updates",
+						maxModelCount, actual, partial.Tally, sum.vectors)
 				}
 			}
 		}

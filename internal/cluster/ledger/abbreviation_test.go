@@ -34,7 +34,8 @@ func TestAbbreviationNeverChangesTheResult(t *testing.T) {
 			verdicts := abbreviating.applyEncoded(require.Value(EncodeCommand(command))).Verdicts
 			for index, expected := range require.Value(plain.Ledger.applyCommand(plain.store, proto.CloneOf(command))).Verdicts {
 				hasReceipt := expected.Decision != Fenced
-				if actual := verdicts[index]; actual.Decision != expected.Decision || hasReceipt && !proto.Equal(actual.Client, expected.Client) {
+				if actual := verdicts[index]; actual.Decision != expected.Decision ||
+					hasReceipt && !proto.Equal(actual.Client, expected.Client) {
 					t.Fatalf("verdict is %v, expected %v", actual, expected)
 				}
 			}

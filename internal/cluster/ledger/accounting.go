@@ -31,9 +31,11 @@ func (a groupAccount) checkOutcomes(seed *ledgerpb.Seed) error {
 	buffered, released, removed := seed.BufferedUpdateCount, seed.ReleasedUpdateCount, seed.RemovedUpdateCount
 	switch {
 	case buffered+released+removed != a.appliedCount || max(buffered, released, removed) > a.appliedCount:
-		return newRejection("group %d has %d buffered, %d released and %d removed updates, but %d were applied", seed.Id, buffered, released, removed, a.appliedCount)
+		return newRejection("group %d has %d buffered, %d released and %d removed updates, but %d were applied",
+			seed.Id, buffered, released, removed, a.appliedCount)
 	case released < a.minReleasedCount || removed < a.minRemovedCount:
-		return newRejection("group %d has %d released and %d removed updates, but had %d and %d", seed.Id, released, removed, a.minReleasedCount, a.minRemovedCount)
+		return newRejection("group %d has %d released and %d removed updates, but had %d and %d",
+			seed.Id, released, removed, a.minReleasedCount, a.minRemovedCount)
 	case removed > a.minRemovedCount && !a.isRolledBack && !a.isBufferDiscarded:
 		return newRejection("group %d removes %d updates without a rollback", seed.Id, removed-a.minRemovedCount)
 	default:
@@ -72,7 +74,9 @@ func (l *Ledger) replayEvents(publish *ledgerpb.Publish) (map[uint64]groupAccoun
 	accounts := map[uint64]groupAccount{}
 	for _, seed := range l.view.Catalog.Seeds {
 		if !seed.Spare {
-			accounts[seed.Id] = groupAccount{appliedCount: seed.AppliedUpdateCount, minReleasedCount: seed.ReleasedUpdateCount, minRemovedCount: seed.RemovedUpdateCount}
+			accounts[seed.Id] = groupAccount{
+				appliedCount: seed.AppliedUpdateCount, minReleasedCount: seed.ReleasedUpdateCount, minRemovedCount: seed.RemovedUpdateCount,
+			}
 		}
 	}
 	for _, tally := range publish.Tallies {

@@ -20,7 +20,8 @@ func (h *harness) advanceDays(dayCount int) {
 
 // acceptUpdate returns the balance of the client's next update.
 func (h *harness) acceptUpdate(client string) float64 {
-	return float64(h.expectDecision(h.buildAccept(client, h.GetView().Counters.Accepted+1, "body", 1), Accepted).Balance) / grouping.BalanceOne
+	return float64(h.expectDecision(h.buildAccept(client, h.GetView().Counters.Accepted+1, "body", 1),
+		Accepted).Balance) / grouping.BalanceOne
 }
 
 // Each phone is replaced after half a year, and 20% of the phones send 70% of the updates.
@@ -34,7 +35,8 @@ func TestBalanceStaysLevelWhileTheFleetIsReplaced(t *testing.T) {
 			if random.Float64() < 0.625 {
 				phone -= phone % 5
 			}
-			meanBalances[week/lifetimeWeeks] += h.acceptUpdate(fmt.Sprint(phone, (week+phone)/lifetimeWeeks)) / (lifetimeWeeks * updatesPerWeek)
+			meanBalances[week/lifetimeWeeks] += h.acceptUpdate(fmt.Sprint(phone,
+				(week+phone)/lifetimeWeeks)) / (lifetimeWeeks * updatesPerWeek)
 		}
 		h.advanceDays(7)
 	}

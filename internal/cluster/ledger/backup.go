@@ -105,7 +105,8 @@ func (v *View) ScanBackup(
 		task.RemovedRanges = append(task.RemovedRanges, &ledgerpb.IndexRange{After: publishedCount, Last: counters.Accepted})
 	}
 	return &ledgerpb.CreateTask{
-		Task: task, Catalog: v.FindCatalog(retention.Version), Counters: counters.Encode(), FirstOmittedEpochs: retention.FirstOmittedEpochs,
+		Task: task, Catalog: v.FindCatalog(retention.Version),
+		Counters: counters.Encode(), FirstOmittedEpochs: retention.FirstOmittedEpochs,
 	}, err
 }
 

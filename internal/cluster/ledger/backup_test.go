@@ -126,7 +126,8 @@ func TestBackupHasTheClientRecordsOfExactlyItsUpdates(t *testing.T) {
 		m := &backupModel{harness: newHarness(t), minCounts: map[uint32]int{}, erasedCounts: map[string]uint64{}}
 		changeClient := func(t *rapid.T) {
 			actions := []ledgerpb.ChangeClient_Action{
-				ledgerpb.ChangeClient_ACTION_BLOCK, ledgerpb.ChangeClient_ACTION_UNBLOCK, ledgerpb.ChangeClient_ACTION_UNBLOCK, ledgerpb.ChangeClient_ACTION_ERASE,
+				ledgerpb.ChangeClient_ACTION_BLOCK, ledgerpb.ChangeClient_ACTION_UNBLOCK,
+				ledgerpb.ChangeClient_ACTION_UNBLOCK, ledgerpb.ChangeClient_ACTION_ERASE,
 			}
 			client, action := rapid.SampledFrom(backupClients).Draw(t, "client"), rapid.SampledFrom(actions).Draw(t, "action")
 			m.expectApplied(wrapClientChange(fmt.Sprint(len(m.log)), client, action))
@@ -143,7 +144,8 @@ func TestBackupHasTheClientRecordsOfExactlyItsUpdates(t *testing.T) {
 		}
 		reload := func(t *rapid.T) { require.NoError(t, m.Load(m.store)) }
 		// An omitted update needs several epochs with updates, which the short, skewed runs of t.Repeat rarely have.
-		actions := slices.Concat(slices.Repeat([]func(*rapid.T){m.acceptUpdate, m.advanceEpoch}, 4), []func(*rapid.T){beginBackup, changeClient, changeClient, reload})
+		actions := slices.Concat(slices.Repeat([]func(*rapid.T){m.acceptUpdate, m.advanceEpoch}, 4),
+			[]func(*rapid.T){beginBackup, changeClient, changeClient, reload})
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		for range 150 {
 			actions[random.IntN(len(actions))](t)

@@ -15,7 +15,10 @@ const maxPendingErasures = 1024
 // The client's last update can be in the open epoch. So the Publish of that epoch is the one that must omit the client,
 // and Client.ErasedEpoch tells every node, however late it catches up, which of its stored signatures precede the erasure.
 func (l *Ledger) eraseClient(store kv.Store, key []byte, client *ledgerpb.Client) (*ledgerpb.Client, error) {
-	erased := &ledgerpb.Client{Sequence: client.Sequence, BodyDigest: client.BodyDigest, Blocked: client.Blocked, Window: client.Window, UnblockCount: client.UnblockCount}
+	erased := &ledgerpb.Client{
+		Sequence: client.Sequence, BodyDigest: client.BodyDigest, Blocked: client.Blocked,
+		Window: client.Window, UnblockCount: client.UnblockCount,
+	}
 	erased.BlockChangeUnixMilliseconds = client.BlockChangeUnixMilliseconds
 	if pendingCount := len(l.view.Control.PendingErasures); pendingCount >= maxPendingErasures {
 		return nil, newRejection("%d erasures are already pending", pendingCount)
@@ -61,5 +64,7 @@ func ClearLosses(sample *ledgerpb.GroupSample) {
 
 // ListSealedErasures returns the erasures that the next Publish carries out. They are a prefix of the pending ones.
 func (v *View) ListSealedErasures() []*ledgerpb.Erasure {
-	return slices.DeleteFunc(slices.Clone(v.Control.PendingErasures), func(erasure *ledgerpb.Erasure) bool { return erasure.Epoch >= v.GetOpenEpoch() })
+	return slices.DeleteFunc(slices.Clone(v.Control.PendingErasures), func(erasure *ledgerpb.Erasure) bool {
+		return erasure.Epoch >= v.GetOpenEpoch()
+	})
 }

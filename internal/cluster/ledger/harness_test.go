@@ -104,7 +104,9 @@ func (h *harness) expectDecision(accept *ledgerpb.Accept, expected Decision) *le
 }
 
 func (h *harness) buildSeal() *ledgerpb.Command {
-	return &ledgerpb.Command{Kind: &ledgerpb.Command_Seal{Seal: &ledgerpb.Seal{Epoch: h.GetView().GetOpenEpoch(), ElapsedMilliseconds: 1000}}}
+	return &ledgerpb.Command{
+		Kind: &ledgerpb.Command_Seal{Seal: &ledgerpb.Seal{Epoch: h.GetView().GetOpenEpoch(), ElapsedMilliseconds: 1000}},
+	}
 }
 
 // buildPublish returns a valid Publish of the sealed epoch, with the seeds that follow from events.

@@ -45,7 +45,8 @@ func TestHistoryIsBoundedAndSpansMonths(t *testing.T) {
 	}
 	for index, release := range releases {
 		expected := uint64(epochCount - historyRingLength + 1 + index)
-		if release.ReleaseCount != expected || release.GetServedLoss() != float64(expected) || release.TaskTimeMilliseconds != 1000*epochSeconds*expected {
+		if release.ReleaseCount != expected || release.GetServedLoss() != float64(expected) ||
+			release.TaskTimeMilliseconds != 1000*epochSeconds*expected {
 			t.Errorf("release %d is %v, expected that of version %d", index, release, expected)
 		}
 	}

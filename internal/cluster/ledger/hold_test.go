@@ -88,7 +88,8 @@ func (m holdModel) checkView(t *rapid.T) {
 				require.True(t, seed.FirstHeldEpoch <= update.epoch, "seed %v omits the held update %+v", seed, update)
 			}
 		}
-		require.True(t, seed.HeldUpdateCount == heldCount && (heldCount == 0) == (seed.FirstHeldEpoch == 0), "seed %v has %d held updates", seed, heldCount)
+		require.True(t, seed.HeldUpdateCount == heldCount && (heldCount == 0) == (seed.FirstHeldEpoch == 0),
+			"seed %v has %d held updates", seed, heldCount)
 	}
 	for _, backup := range view.Control.Retentions {
 		isComplete := backup.Epoch != 0 && appliedEpoch >= backup.Epoch
@@ -97,7 +98,8 @@ func (m holdModel) checkView(t *rapid.T) {
 	loaded := New()
 	require.NoError(t, loaded.Load(m.store))
 	require.True(t, slices.EqualFunc(loaded.view.SealedUpdates, view.SealedUpdates, isEqual) &&
-		slices.EqualFunc(loaded.view.UnsealedBatches, view.UnsealedBatches, isEqual), "a reload changes the unpublished updates or their order")
+		slices.EqualFunc(loaded.view.UnsealedBatches, view.UnsealedBatches, isEqual),
+		"a reload changes the unpublished updates or their order")
 }
 
 func isEqual[Message proto.Message](left, right Message) bool { return proto.Equal(left, right) }
@@ -139,7 +141,8 @@ func TestFlushRequestsSealsUntilItsUpdatesArePublished(t *testing.T) {
 		h.expectApplied(h.buildHoldingSeal(heldGroup))
 		h.expectApplied(wrapPublish(h.buildPublish()))
 		_, isRequested := h.GetView().GetRequestedMilliseconds()
-		require.True(t, isRequested == (heldGroup == 1), "after a seal that holds group %d, the control record is %v", heldGroup, h.GetView().Control)
+		require.True(t, isRequested == (heldGroup == 1),
+			"after a seal that holds group %d, the control record is %v", heldGroup, h.GetView().Control)
 	}
 }
 

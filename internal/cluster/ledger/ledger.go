@@ -27,7 +27,8 @@ func newRejection(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrRejected, fmt.Sprintf(format, arguments...))
 }
 
-// Ledger is the state of one task. It caches all stored state but the clients, events, samples and outcomes. It is not safe for concurrent use.
+// Ledger is the state of one task. It caches all stored state but the clients, events, samples and outcomes.
+// It is not safe for concurrent use.
 type Ledger struct {
 	view View
 	// openKeys are the keys of view.UnsealedBatches, and sealedKeys those of the batches that Publish deletes.

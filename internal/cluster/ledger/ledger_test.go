@@ -164,7 +164,8 @@ func TestRandomHistory(t *testing.T) {
 		client := rapid.SampledFrom([]string{"a", "b", "c"})
 		t.Repeat(map[string]func(*rapid.T){
 			"accept": func(t *rapid.T) {
-				accept := h.buildAccept(client.Draw(t, "client"), rapid.Uint64Range(1, 9).Draw(t, "sequence"), "body", rapid.Uint64Range(1, 3).Draw(t, "group"))
+				accept := h.buildAccept(client.Draw(t, "client"), rapid.Uint64Range(1, 9).Draw(t, "sequence"),
+					"body", rapid.Uint64Range(1, 3).Draw(t, "group"))
 				if h.applyAccept(accept).Decision == Blocked {
 					// A refused upload may succeed later, like a resend.
 					h.log = h.log[:len(h.log)-1]

@@ -63,7 +63,8 @@ func (l *Ledger) publishEpoch(store kv.Store, publish *ledgerpb.Publish) error {
 		if counters.Discarded > discardedCount {
 			control.FlushedEpoch = max(control.FlushedEpoch, publish.Epoch)
 		}
-		control.PendingOperations = slices.Concat(removeDecidedOperations(control.PendingOperations, publish.Outcomes), control.DeferredOperations)
+		control.PendingOperations = slices.Concat(removeDecidedOperations(control.PendingOperations, publish.Outcomes),
+			control.DeferredOperations)
 		control.DeferredOperations, control.MinValidatedVersion = nil, previous.GetMinValidatedVersion()
 		if len(publish.Settings) > 0 {
 			control.MinValidatedVersion = publish.Epoch

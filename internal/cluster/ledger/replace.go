@@ -110,7 +110,8 @@ func (l *Ledger) replaceTask(store kv.Store, replace *ledgerpb.ReplaceTask) erro
 			return retention.Replacement || retention.Epoch != 0 && IsAwaitingCatalog(retention)
 		})
 		if windows := control.Task.Windows; windows != nil {
-			windows.OffsetMilliseconds = max(catalog.TaskTimeMilliseconds+windows.OffsetMilliseconds, replace.SpentMilliseconds) - catalog.TaskTimeMilliseconds
+			windows.OffsetMilliseconds = max(catalog.TaskTimeMilliseconds+windows.OffsetMilliseconds,
+				replace.SpentMilliseconds) - catalog.TaskTimeMilliseconds
 			// The backup's open sums can have an update of any client.
 			windows.RestoredWindow = DecodeSchedule(windows).GetWindow(catalog.TaskTimeMilliseconds)
 		}
@@ -124,7 +125,9 @@ func (l *Ledger) replaceTask(store kv.Store, replace *ledgerpb.ReplaceTask) erro
 // dropUnpublishedRecords deletes the updates and the reports of the unpublished epochs, and rejects their operations.
 func (l *Ledger) dropUnpublishedRecords(store kv.Store) {
 	for _, operation := range l.view.ListQueuedOperations() {
-		outcome := &ledgerpb.Outcome{OperationId: operation.Id, Rejection: "a restore has replaced the task's groups and settings meanwhile"}
+		outcome := &ledgerpb.Outcome{
+			OperationId: operation.Id, Rejection: "a restore has replaced the task's groups and settings meanwhile",
+		}
 		writeRecord(store, buildOutcomeKey(operation.Id), outcome)
 	}
 	for _, prefix := range []byte{updateBatchPrefix, reportPrefix} {

@@ -52,7 +52,9 @@ func (v *View) FindCatalog(version uint64) *ledgerpb.Catalog {
 
 // IsInBackup reports whether a backup in progress reads the catalog of version.
 func (v *View) IsInBackup(version uint64) bool {
-	return version > 0 && slices.ContainsFunc(v.Control.Retentions, func(retention *ledgerpb.Retention) bool { return retention.Version == version })
+	return version > 0 && slices.ContainsFunc(v.Control.Retentions, func(retention *ledgerpb.Retention) bool {
+		return retention.Version == version
+	})
 }
 
 func (l *Ledger) addRetention(store kv.Store, retention *ledgerpb.Retention) error {
@@ -115,7 +117,8 @@ func (l *Ledger) restartEpoch(store kv.Store, restart *ledgerpb.RestartEpoch) er
 	return nil
 }
 
-// retainCatalog keeps the catalog that a publication has just replaced, and gives the new one to the backups whose updates are all published.
+// retainCatalog keeps the catalog that a publication has just replaced, and gives the new one to the backups whose
+// updates are all published.
 func (l *Ledger) retainCatalog(store kv.Store, replaced *ledgerpb.Catalog) {
 	writeRecord(store, buildFormerCatalogKey(replaced.Version), replaced)
 	l.view.FormerCatalogs = append(slices.Clip(l.view.FormerCatalogs), replaced)

@@ -69,6 +69,7 @@ func (h *harness) expectRetainedCatalogs() {
 		}
 	}
 	hasVersion := func(catalog *ledgerpb.Catalog, version uint64) bool { return catalog.Version == version }
-	require.True(h, slices.EqualFunc(view.FormerCatalogs, expected, hasVersion) && slices.EqualFunc(reloaded.view.FormerCatalogs, expected, hasVersion),
+	require.True(h, slices.EqualFunc(view.FormerCatalogs, expected, hasVersion) &&
+		slices.EqualFunc(reloaded.view.FormerCatalogs, expected, hasVersion),
 		"the ledger retains %v, expected the versions %v", view.FormerCatalogs, expected)
 }

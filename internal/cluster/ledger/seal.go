@@ -13,7 +13,8 @@ import (
 // GetRequestedMilliseconds returns how long the open epoch should last at most, if anything waits for its seal.
 func (v *View) GetRequestedMilliseconds() (_ uint64, isRequested bool) {
 	control := v.Control
-	if len(control.PendingOperations)+len(control.PendingAdvances) > 0 || slices.ContainsFunc(control.Retentions, isAwaitingSeal) || v.isFlushOverdue() {
+	if len(control.PendingOperations)+len(control.PendingAdvances) > 0 ||
+		slices.ContainsFunc(control.Retentions, isAwaitingSeal) || v.isFlushOverdue() {
 		return 0, true
 	}
 	return control.SealRequest.GetDurationMilliseconds(), control.SealRequest != nil

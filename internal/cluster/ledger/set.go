@@ -121,7 +121,10 @@ func (s *Set) addTask(store kv.Store, task *ledgerpb.NamedTask) error {
 	case 1+len(s.list.Tasks) >= MaxTaskCount:
 		return newRejection("the cluster has its limit of %d tasks, the default task included; delete one first", MaxTaskCount)
 	}
-	s.replaceList(store, &ledgerpb.TaskList{Tasks: append(slices.Clone(s.list.Tasks), task), LastNumber: task.Number, MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes})
+	s.replaceList(store, &ledgerpb.TaskList{
+		Tasks: append(slices.Clone(s.list.Tasks), task), LastNumber: task.Number,
+		MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes,
+	})
 	s.named[task.Number] = New()
 	return s.named[task.Number].ApplyVoters(GetKeyPrefix(task.Number).WrapStore(store), view.Control.Voters)
 }
@@ -134,8 +137,12 @@ func (s *Set) deleteTask(store kv.Store, deletion *ledgerpb.DeleteTask) error {
 	if deletion.OnlyIfEmpty && deleted.view.HasTask() {
 		return newRejection("task %d is not empty", deletion.Number)
 	}
-	remaining := slices.DeleteFunc(slices.Clone(s.list.Tasks), func(task *ledgerpb.NamedTask) bool { return task.Number == deletion.Number })
-	list := &ledgerpb.TaskList{Tasks: remaining, LastNumber: s.list.LastNumber, MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes}
+	remaining := slices.DeleteFunc(slices.Clone(s.list.Tasks), func(task *ledgerpb.NamedTask) bool {
+		return task.Number == deletion.Number
+	})
+	list := &ledgerpb.TaskList{
+		Tasks: remaining, LastNumber: s.list.LastNumber, MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes,
+	}
 	list.MaxDeletedCounter = max(list.MaxDeletedCounter, deleted.view.Catalog.GetVersion(), deleted.view.Catalog.GetNextSeedId())
 	if deleted.view.IsPrivate() {
 		list.SpentTimes = addSpentTime(s.list, &deleted.view)

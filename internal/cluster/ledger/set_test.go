@@ -66,11 +66,14 @@ func TestNamedTaskHasTheStateOfADefaultTaskUnderItsPrefixUntilDeleted(t *testing
 
 	loaded := NewSet()
 	require.NoError(t, loaded.Load(h.store))
-	if second := loaded.GetLedger(2); !proto.Equal(loaded.list, h.set.list) || len(second.view.UnsealedBatches) != 1 || second.view.Control.Generation != 2 ||
-		loaded.GetLedger(1) != nil || len(loaded.GetLedger(3).view.Control.Voters) != 2 || len(loaded.defaultLedger.view.UnsealedBatches) != 0 {
+	if second := loaded.GetLedger(2); !proto.Equal(loaded.list, h.set.list) ||
+		len(second.view.UnsealedBatches) != 1 || second.view.Control.Generation != 2 ||
+		loaded.GetLedger(1) != nil || len(loaded.GetLedger(3).view.Control.Voters) != 2 ||
+		len(loaded.defaultLedger.view.UnsealedBatches) != 0 {
 		t.Errorf("loaded the list %v, and task 2 with %v", loaded.list, second.view.Control)
 	}
-	if !IsTaskDeleted(loaded.list, 1) || slices.ContainsFunc([]uint64{0, 2, 3, 4}, func(number uint64) bool { return IsTaskDeleted(loaded.list, number) }) {
+	if !IsTaskDeleted(loaded.list, 1) ||
+		slices.ContainsFunc([]uint64{0, 2, 3, 4}, func(number uint64) bool { return IsTaskDeleted(loaded.list, number) }) {
 		t.Errorf("expected only task 1 to be deleted in %v", loaded.list)
 	}
 }

@@ -28,5 +28,7 @@ func addSpentTime(list *ledgerpb.TaskList, deleted *View) []*ledgerpb.SpentTime 
 	task := deleted.Control.Task
 	milliseconds := max(GetSpentMilliseconds(list, task), (deleted.GetOpenWindow()-1)*task.Windows.DurationMilliseconds)
 	others := slices.DeleteFunc(slices.Clone(list.SpentTimes), func(spent *ledgerpb.SpentTime) bool { return isSpentBy(spent, task) })
-	return append(others[max(0, len(others)+1-maxSpentTimeCount):], &ledgerpb.SpentTime{Name: task.Name, DefinitionId: task.DefinitionId, Milliseconds: milliseconds})
+	return append(others[max(0, len(others)+1-maxSpentTimeCount):], &ledgerpb.SpentTime{
+		Name: task.Name, DefinitionId: task.DefinitionId, Milliseconds: milliseconds,
+	})
 }

@@ -77,7 +77,8 @@ func (l *Ledger) copyBlocks(store kv.Store, taskNumber uint64, namespace uint32)
 // IsBlockLifted reports whether current records an unblock in the millisecond of imported's block, or later.
 // A block without a time stays, since another cluster may have set it after that unblock.
 func IsBlockLifted(imported, current *ledgerpb.Client) bool {
-	return imported.BlockChangeUnixMilliseconds != 0 && !current.Blocked && current.BlockChangeUnixMilliseconds >= imported.BlockChangeUnixMilliseconds
+	return imported.BlockChangeUnixMilliseconds != 0 && !current.Blocked &&
+		current.BlockChangeUnixMilliseconds >= imported.BlockChangeUnixMilliseconds
 }
 
 func (l *Ledger) importRecords(store kv.Store, records *ledgerpb.Import) error {

@@ -43,7 +43,8 @@ func DecodeCounters(record *ledgerpb.Counters) Counters {
 		Clients:   record.GetClientCount(),
 		Activity: grouping.Activity{
 			DepartedCount: record.GetDepartedClientCount(), LastDepartedIndex: record.GetLastDepartedIndex(),
-			IdleCount: record.GetIdleClientCount(), LastIdleIndex: record.GetLastIdleIndex(), PeriodStartMilliseconds: record.GetPeriodStartMilliseconds(),
+			IdleCount: record.GetIdleClientCount(), LastIdleIndex: record.GetLastIdleIndex(),
+			PeriodStartMilliseconds: record.GetPeriodStartMilliseconds(),
 		},
 	}
 }
@@ -57,7 +58,8 @@ func (c Counters) Encode() *ledgerpb.Counters {
 		ClientCount:          c.Clients,
 
 		DepartedClientCount: c.Activity.DepartedCount, LastDepartedIndex: c.Activity.LastDepartedIndex,
-		IdleClientCount: c.Activity.IdleCount, LastIdleIndex: c.Activity.LastIdleIndex, PeriodStartMilliseconds: c.Activity.PeriodStartMilliseconds,
+		IdleClientCount: c.Activity.IdleCount, LastIdleIndex: c.Activity.LastIdleIndex,
+		PeriodStartMilliseconds: c.Activity.PeriodStartMilliseconds,
 	}
 }
 

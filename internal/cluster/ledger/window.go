@@ -10,7 +10,10 @@ func (v *View) IsPrivate() bool { return v.Control.Task.GetWindows() != nil }
 
 // DecodeSchedule returns the schedule that record stores.
 func DecodeSchedule(record *ledgerpb.Windows) privacy.Schedule {
-	return privacy.Schedule{DurationMilliseconds: record.DurationMilliseconds, OffsetMilliseconds: record.OffsetMilliseconds, RestoredWindow: record.RestoredWindow}
+	return privacy.Schedule{
+		DurationMilliseconds: record.DurationMilliseconds,
+		OffsetMilliseconds:   record.OffsetMilliseconds, RestoredWindow: record.RestoredWindow,
+	}
 }
 
 // GetOpenWindow returns the window of the open epoch's updates, which is that of the last seal. It is 0 unless the task is private.

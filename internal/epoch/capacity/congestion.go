@@ -10,7 +10,8 @@ const (
 	// The limit falls by congestedDecay a second, and otherwise rises by recoveryGrowth. Their ratio is about the share
 	// of the time for which a node stays congested. The growth is slow because a phone uploads long after its invitation.
 	congestedDecay, recoveryGrowth = 0.03, 0.003
-	// A node with under idleLoad of the congested load is far from its capacity, so the limit came from a stall. It then rises by idleGrowth.
+	// A node with under idleLoad of the congested load is far from its capacity, so the limit came from a stall.
+	// It then rises by idleGrowth.
 	idleLoad, idleGrowth = 1.0 / 6, 0.1
 	// While it falls, the limit is within these multiples of the accepted rate. The upper one takes 7 s to reach that rate,
 	// so a short stall defers nobody. The lower one holds while the phones that were invited earlier keep the node congested.

@@ -9,7 +9,8 @@ import (
 // congestedRequestCount uploads of 0.8 MB in progress congest 7 nodes.
 const congestedRequestCount = 192
 
-// fleetModel is a cluster that serves uploads from a queue, and a fleet that uploads between half of and 1.5 times trainingSeconds after an invitation.
+// fleetModel is a cluster that serves uploads from a queue, and a fleet that uploads between half of and 1.5 times
+// trainingSeconds after an invitation.
 type fleetModel struct {
 	offeredRate     float64
 	trainingSeconds int
@@ -46,7 +47,8 @@ func TestInvitationsSettleNearTheCapacityForAnyTrainingTime(t *testing.T) {
 			model := fleetModel{offeredRate, trainingSeconds, func(int) float64 { return capacity }}
 			meanRate, maxWaitSeconds := model.simulateFleet(1200, 3600)
 			if meanRate < 0.85*capacity || maxWaitSeconds > 0.5+float64(trainingSeconds)/10 {
-				t.Errorf("%v offered with %d s of training: %.0f accepted a second, and a wait of %.1f s", offeredRate, trainingSeconds, meanRate, maxWaitSeconds)
+				t.Errorf("%v offered with %d s of training: %.0f accepted a second, and a wait of %.1f s",
+					offeredRate, trainingSeconds, meanRate, maxWaitSeconds)
 			}
 		}
 	}

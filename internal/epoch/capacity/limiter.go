@@ -71,7 +71,9 @@ type bucket struct {
 	drainTime     time.Time
 }
 
-func (b *bucket) computePressure(now time.Time, acceptedCount uint64, updatesPerSecond float64, burstDuration time.Duration, maxExcessCount float64) float64 {
+func (b *bucket) computePressure(
+	now time.Time, acceptedCount uint64, updatesPerSecond float64, burstDuration time.Duration, maxExcessCount float64,
+) float64 {
 	burstCount := max(1, updatesPerSecond*burstDuration.Seconds())
 	// The count falls when a replica reloads its state, and jumps when it catches up.
 	b.excessCount += float64(acceptedCount) - float64(b.acceptedCount)
@@ -141,7 +143,8 @@ func (l *limiter) computeThroughput() float64 {
 	if max(l.durations[0], l.durations[1]) < targetEpochDuration/2 {
 		return math.Inf(1)
 	}
-	return max(float64(l.sealedUpdateCount)/max(l.durations[0], time.Millisecond).Seconds(), minLimitedUpdateCount/targetEpochDuration.Seconds())
+	return max(float64(l.sealedUpdateCount)/max(l.durations[0], time.Millisecond).Seconds(),
+		minLimitedUpdateCount/targetEpochDuration.Seconds())
 }
 
 func (l *limiter) computeTimeRate() float64 {
@@ -169,7 +172,10 @@ func (l *limiter) estimateLifetime(now time.Time) time.Duration {
 
 func (l *limiter) computeLimit(now time.Time, acceptedCount uint64) Limit {
 	lifetime := l.estimateLifetime(now)
-	limit := Limit{UpdatesPerSecond: capacityShare * max(0, l.updateCapacity-float64(l.heldCount)) / lifetime.Seconds(), Cause: "the disks are nearly full"}
+	limit := Limit{
+		UpdatesPerSecond: capacityShare * max(0, l.updateCapacity-float64(l.heldCount)) / lifetime.Seconds(),
+		Cause:            "the disks are nearly full",
+	}
 	if timeRate := l.computeTimeRate(); timeRate < limit.UpdatesPerSecond {
 		limit = Limit{UpdatesPerSecond: timeRate, Cause: "publication is behind"}
 	}

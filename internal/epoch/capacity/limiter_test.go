@@ -63,7 +63,9 @@ func TestSmallDisksGetASteadyRateThatFits(t *testing.T) {
 func TestSlowPublicationGetsASteadyRateAndNoStall(t *testing.T) {
 	// The target duration allows 8,000 updates.
 	for _, offeredPerSecond := range []int{600, 1000, 3000} {
-		result := loadModel{offeredPerSecond, math.Inf(1), func(_ uint64, updateCount int) float64 { return 4 + 0.002*float64(updateCount) }}.simulateLoad()
+		result := loadModel{
+			offeredPerSecond, math.Inf(1), func(_ uint64, updateCount int) float64 { return 4 + 0.002*float64(updateCount) },
+		}.simulateLoad()
 		if result.minRate < 340 || result.maxRate > 460 || result.maxEpochSeconds > StallTimeout.Seconds() {
 			t.Errorf("got %+v for %d offered, expected about 400 updates in every second", result, offeredPerSecond)
 		}
@@ -104,7 +106,8 @@ func TestCapacityIsThatOfAMajority(t *testing.T) {
 	reports := map[uint64]*capacitypb.Report{}
 	for index, step := range []struct{ reported, expected float64 }{{50, math.Inf(1)}, {0, math.Inf(1)}, {70, 0}, {60, 50}, {90, 60}} {
 		reports[uint64(index+1)] = &capacitypb.Report{UpdateCapacity: step.reported}
-		if actual := selectMajorityValue([]uint64{1, 2, 3, 4, 5}, reports, (*capacitypb.Report).GetUpdateCapacity, math.Inf(1)); actual != step.expected {
+		if actual := selectMajorityValue([]uint64{1, 2, 3, 4, 5}, reports,
+			(*capacitypb.Report).GetUpdateCapacity, math.Inf(1)); actual != step.expected {
 			t.Errorf("the capacity is %v after %d reports, expected %v", actual, index+1, step.expected)
 		}
 	}

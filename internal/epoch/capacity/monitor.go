@@ -72,7 +72,8 @@ func NewMonitor(options Options) *Monitor {
 	transport.HandleProto(options.Transport, methodGetReport, m.handleGetReport)
 	transport.HandleProto(options.Transport, methodGetLiveSet, m.handleGetLiveSet)
 	promauto.With(options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "acfl_admission_limit_updates_per_second", Help: "The rate of updates that the cluster has the disk space and the time to publish.",
+		Name: "acfl_admission_limit_updates_per_second",
+		Help: "The rate of updates that the cluster has the disk space and the time to publish.",
 	}, func() float64 { return m.GetLimit().UpdatesPerSecond })
 	options.Reserve.monitor.Store(m)
 	return m
@@ -128,7 +129,9 @@ func (m *Monitor) pollVoters(ctx context.Context) {
 
 // selectMajorityValue returns the value that a majority of voters has, since a write can do without the others.
 // It returns fallback if too few have reported.
-func selectMajorityValue[Value cmp.Ordered](voters []uint64, reports map[uint64]*capacitypb.Report, getValue func(*capacitypb.Report) Value, fallback Value) Value {
+func selectMajorityValue[Value cmp.Ordered](
+	voters []uint64, reports map[uint64]*capacitypb.Report, getValue func(*capacitypb.Report) Value, fallback Value,
+) Value {
 	var values []Value
 	for _, voter := range voters {
 		if report := reports[voter]; report != nil {
@@ -188,7 +191,9 @@ func (m *Monitor) SelectOwners(workers []uint64) []uint64 {
 func (m *Monitor) selectNodes(candidates []uint64, isAble func(*capacitypb.Report) bool) []uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	able := slices.DeleteFunc(slices.Clone(candidates), func(node uint64) bool { return m.reports[node] != nil && !isAble(m.reports[node]) })
+	able := slices.DeleteFunc(slices.Clone(candidates), func(node uint64) bool {
+		return m.reports[node] != nil && !isAble(m.reports[node])
+	})
 	if len(able) == 0 {
 		return candidates
 	}
@@ -210,7 +215,8 @@ func (m *Monitor) GetQuotaPressure() float64 {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.quota.computeQuotaPressure(time.Now(), m.Ledger.GetView().Counters.Accepted, state.View.Catalog.SettingsVersion, state.Settings.Quota.MaxUpdatesPerSecond)
+	return m.quota.computeQuotaPressure(time.Now(), m.Ledger.GetView().Counters.Accepted,
+		state.View.Catalog.SettingsVersion, state.Settings.Quota.MaxUpdatesPerSecond)
 }
 
 // ChargeFailedUpload counts an upload that was not accepted, but may have left fragments. While one disk is full, the retries

@@ -49,7 +49,9 @@ func NewPlan(state *engine.State, definitionBytes int64, voterCount int, diskByt
 	outageBytes := (countGroupBytes(blob.CountOutageDataShards(voterCount, voterCount-voterCount/3)) - groupBytes) / 2
 	baseBytes, _ := catalog.BoundBaseBytes(state)
 	groupBytes += baseBytes / int64(dataShardCount)
-	return Plan{diskBytes, *newEpochDemand(&planned, 0), definitionBytes + footprint.TaskBytes/int64(dataShardCount), groupBytes, outageBytes}
+	return Plan{
+		diskBytes, *newEpochDemand(&planned, 0), definitionBytes + footprint.TaskBytes/int64(dataShardCount), groupBytes, outageBytes,
+	}
 }
 
 // CountNodeBytes returns the space that each node needs for groupCount groups.

@@ -18,7 +18,8 @@ func TestPlanOfManyLargeGroupsIsLinearAndUnderThreeModelsEach(t *testing.T) {
 	t.Logf("a node needs %d MB, and the disk carries %d groups", nodeBytes/1e6, plan.CountMaxGroups())
 	require.True(t, nodeBytes <= 3*groupCount*modelBytes, "a node needs %d bytes, expected at most 3 models a group", nodeBytes)
 	storedBytes := groupCount * state.GetFootprint().GroupBytes / 6
-	require.True(t, nodeBytes > storedBytes*3/2, "the plan of %d bytes has no room for an outage beside the %d of the groups", nodeBytes, storedBytes)
+	require.True(t, nodeBytes > storedBytes*3/2,
+		"the plan of %d bytes has no room for an outage beside the %d of the groups", nodeBytes, storedBytes)
 	doubledBytes := plan.CountNodeBytes(2 * groupCount)
 	require.True(t, doubledBytes <= 2*nodeBytes, "twice the groups raise the plan from %d to %d bytes", nodeBytes, doubledBytes)
 }

@@ -191,7 +191,9 @@ func (r *Reserve) update(view *ledger.View, state *catalog.State, payloads segme
 	demand.unpublishedCount, demand.freedBytes = int(view.CountUnpublishedUpdates()), payloadBytes
 	r.demand.Store(demand)
 	r.payloadBytes.Store(payloads.FileBytes)
-	usableBytes := payloads.AvailableBytes - r.disk.sumLedgerBytes() + r.disk.sumTasks(func(task *Reserve) int64 { return task.payloadBytes.Load() })
+	usableBytes := payloads.AvailableBytes - r.disk.sumLedgerBytes() + r.disk.sumTasks(func(task *Reserve) int64 {
+		return task.payloadBytes.Load()
+	})
 	isIdle := view.CountUnpublishedUpdates() == 0 && payloads.LiveBytes == 0
 	r.isSuspended.Store(isIdle && r.disk.sumActiveBlobBytes(r)+r.getBlobBytes() > usableBytes)
 	r.disk.poolBytes.Store(usableBytes - r.disk.sumActiveBlobBytes(nil))

@@ -36,7 +36,8 @@ func TestReserveCoversAnEpochWhateverTheNumberOfGroups(t *testing.T) {
 	epochBytes := state.GetFootprint().BoundEpochBytes(groupCount, state.CountMaxSteps()) / 2 // Any 2 of 7 fragments give a chunk.
 	require.True(t, epochBytes <= reservedBytes, "an epoch can write %d bytes, and %d are reserved", epochBytes, reservedBytes)
 	doubledBytes, _ := computeReserve(2 * groupCount)
-	require.True(t, doubledBytes < reservedBytes*101/100, "twice the groups raise the reserve from %d to %d bytes", reservedBytes, doubledBytes)
+	require.True(t, doubledBytes < reservedBytes*101/100,
+		"twice the groups raise the reserve from %d to %d bytes", reservedBytes, doubledBytes)
 }
 
 func TestReserveOfFewGroupsIsUnderTwoModelsEach(t *testing.T) {

@@ -52,11 +52,13 @@ func (c *Coordinator) checkQuorum() error {
 		return api.NewProblem(api.CodeUnavailable, "node %d waits for the leader to migrate the data of the earlier release", c.NodeID)
 	}
 	if health.IsLagging {
-		return api.NewProblem(api.CodeUnavailable, "node %d is behind the cluster: it is catching up, or its links, processor or disk are slow", c.NodeID)
+		return api.NewProblem(api.CodeUnavailable,
+			"node %d is behind the cluster: it is catching up, or its links, processor or disk are slow", c.NodeID)
 	}
 	voters := c.Ledger.GetView().Control.Voters
 	if reachableCount := c.countReachable(voters); reachableCount <= len(voters)/2 {
-		return api.NewProblem(api.CodeUnavailable, "node %d reaches %d of %d voters, which is no majority", c.NodeID, reachableCount, len(voters))
+		return api.NewProblem(api.CodeUnavailable,
+			"node %d reaches %d of %d voters, which is no majority", c.NodeID, reachableCount, len(voters))
 	}
 	return nil
 }

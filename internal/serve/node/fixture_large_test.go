@@ -92,7 +92,9 @@ func (c *testCluster) readPackedOffset(name, baseName string) []float32 {
 func (c *testCluster) readLargeHead() largeHead {
 	reply := c.checkInPacked("phone")
 	model, err := c.getCoordinator(2).GetGroupModel(c.ctx, reply.Group, api.EncodingF32)
-	return largeHead{Group: reply.Group, Entry: model.Head, Name: reply.BaseName, ValuesDigest: computeValuesDigest(c.decodeModel(model, err))}
+	return largeHead{
+		Group: reply.Group, Entry: model.Head, Name: reply.BaseName, ValuesDigest: computeValuesDigest(c.decodeModel(model, err)),
+	}
 }
 
 func writeLargeFixture(t *testing.T, directory string) {
@@ -105,10 +107,14 @@ func writeLargeFixture(t *testing.T, directory string) {
 	c.startNodes()
 	var err error
 	c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, require.Value(client.EncodeTask(client.TaskSpec{
-		Parameters: client.Parameters{"w": make([]float32, chunkedVectorLength)}, Options: api.TaskOptions{SignatureSize: testSignatureSize},
+		Parameters: client.Parameters{"w": make([]float32, chunkedVectorLength)}, Options: api.TaskOptions{
+			SignatureSize: testSignatureSize,
+		},
 	})))
 	require.NoError(t, err)
-	c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true,"grouping":{"min_release_clients":1}}`)})
+	c.applyOperation(api.Operation{
+		Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true,"grouping":{"min_release_clients":1}}`),
+	})
 
 	manifest := largeManifest{BaseDigests: map[string]string{}}
 	for marker := range releasedUpdateCount {

@@ -46,7 +46,9 @@ func AddSyntheticClients(input io.Reader, output io.Writer, keys iter.Seq[[]byte
 }
 
 // writeSyntheticClients gives each record a digest of its own, so that the table is no more compressible than a real one.
-func writeSyntheticClients(writer *frameWriter, keys iter.Seq[[]byte], isKnown map[string]bool, template *ledgerpb.Client, counters *ledgerpb.Counters) error {
+func writeSyntheticClients(
+	writer *frameWriter, keys iter.Seq[[]byte], isKnown map[string]bool, template *ledgerpb.Client, counters *ledgerpb.Counters,
+) error {
 	if template == nil {
 		return errors.New("the backup holds no client whose record could be copied")
 	}

@@ -17,7 +17,9 @@ import (
 // Inherit is a partial restore from a running task. It copies the events of state, which is a state of source, and each
 // client's group and block, into namespace of target, which has no task.
 // It then calls createTask with the number of active clients of each group that has any.
-func Inherit(ctx context.Context, target, source *replicated.Ledger, state *catalog.State, namespace uint32, createTask func(clientCounts map[uint64]uint64) error) error {
+func Inherit(
+	ctx context.Context, target, source *replicated.Ledger, state *catalog.State, namespace uint32, createTask func(clientCounts map[uint64]uint64) error,
+) error {
 	snapshot, err := source.ReadSnapshot(ctx)
 	if err != nil {
 		return err
@@ -48,7 +50,9 @@ func inheritEvents(state *catalog.State, snapshot kv.Reader, importEntries func(
 	return err
 }
 
-func inheritClients(state *catalog.State, snapshot kv.Reader, importEntries func(*ledgerpb.Import) bool) (clientCounts map[uint64]uint64, _ error) {
+func inheritClients(
+	state *catalog.State, snapshot kv.Reader, importEntries func(*ledgerpb.Import) bool,
+) (clientCounts map[uint64]uint64, _ error) {
 	firstActiveEpochs, err := findFirstActiveEpochs(state, snapshot)
 	if err != nil {
 		return nil, err
@@ -63,7 +67,9 @@ func inheritClients(state *catalog.State, snapshot kv.Reader, importEntries func
 		if group == 0 && !entry.Client.Blocked {
 			return true
 		}
-		entry.Client = &ledgerpb.Client{FormerGroup: group, Blocked: entry.Client.Blocked, BlockChangeUnixMilliseconds: entry.Client.BlockChangeUnixMilliseconds}
+		entry.Client = &ledgerpb.Client{
+			FormerGroup: group, Blocked: entry.Client.Blocked, BlockChangeUnixMilliseconds: entry.Client.BlockChangeUnixMilliseconds,
+		}
 		if entries.Clients = append(entries.Clients, entry); len(entries.Clients) < maxClientsPerRecord {
 			return true
 		}
@@ -88,7 +94,8 @@ func findFirstActiveEpochs(state *catalog.State, snapshot kv.Reader) (map[uint64
 			return nil, err
 		}
 		for _, sample := range samples {
-			if catalog.ConvertToSeconds(sample.TaskTimeMilliseconds) < group.GetState().ActiveAt-state.Settings.Grouping.RetireAfterSeconds {
+			if catalog.ConvertToSeconds(sample.TaskTimeMilliseconds) <
+				group.GetState().ActiveAt-state.Settings.Grouping.RetireAfterSeconds {
 				epochs[group.ID] = sample.Version + 1
 			}
 		}

@@ -47,7 +47,8 @@ func encodePrivateState(state *ledgerpb.CreateTask, countedTime time.Time) (*led
 func skipLostWindows(state *ledgerpb.CreateTask, taskName string, now time.Time) (removedUpdateCount uint64, _ error) {
 	if originalName := cmp.Or(state.Task.Name, api.DefaultTaskName); taskName != originalName {
 		return 0, api.NewProblem(api.CodeOperationRejected,
-			"the backup of the private task %q cannot be restored as %q, since a copy would spend its clients' budget a second time", originalName, taskName)
+			"the backup of the private task %q cannot be restored as %q, since a copy would spend its clients' budget a second time",
+			originalName, taskName)
 	}
 	windows := state.Task.Windows
 	elapsedMilliseconds := uint64(max(now.UnixMilli()-windows.BackupUnixMilliseconds, 0))

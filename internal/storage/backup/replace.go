@@ -72,7 +72,8 @@ func Replace(ctx context.Context, target Target, input io.Reader, getTime func()
 		if err := r.completeCommand(ctx, command, control.Voters, getTime()); err != nil {
 			return 0, err
 		}
-		_, err = r.Ledger.ProposeInMembership(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ReplaceTask{ReplaceTask: command}}, membershipIndex)
+		_, err = r.Ledger.ProposeInMembership(ctx,
+			&ledgerpb.Command{Kind: &ledgerpb.Command_ReplaceTask{ReplaceTask: command}}, membershipIndex)
 		if !errors.Is(err, ledger.ErrRejected) {
 			return command.Catalog.EventCount + 1, err
 		}
@@ -85,7 +86,8 @@ func Replace(ctx context.Context, target Target, input io.Reader, getTime func()
 		case replacedVersion == command.Catalog.Version:
 			return command.Catalog.EventCount + 1, nil
 		case replacedVersion != control.Task.ReplacedVersion:
-			return 0, api.NewProblem(api.CodeOutcomeUnknown, "another restore has replaced the task meanwhile; the events show whether this one preceded it")
+			return 0, api.NewProblem(api.CodeOutcomeUnknown,
+				"another restore has replaced the task meanwhile; the events show whether this one preceded it")
 		case view.FindRetention(r.Retention.ID) == nil || r.Ledger.Replica.GetMembershipIndex() != membershipIndex:
 			return 0, err
 		}
@@ -138,7 +140,8 @@ func (r *replacement) startCommand(control *ledgerpb.Control, now time.Time) (_ 
 	if backup.Task.Id == control.Task.Id {
 		if command.Clients = r.mergedClients; len(command.Clients) > maxMergedClientCount {
 			return nil, api.NewProblem(api.CodeOperationRejected,
-				"the backup has updates of over %d clients that task %q never accepted; restore it into a cluster that lacks the task", maxMergedClientCount, r.Name)
+				"the backup has updates of over %d clients that task %q never accepted; restore it into a cluster that lacks the task",
+				maxMergedClientCount, r.Name)
 		}
 		if !r.isAhead {
 			command.AcceptedUpdateCount, command.RemovedRanges = backup.Counters.GetAcceptedUpdateCount(), backup.Task.RemovedRanges
@@ -226,7 +229,9 @@ func (r *replacement) completeCommand(ctx context.Context, command *ledgerpb.Rep
 }
 
 // storeSeeds returns the records of state, and stores the blobs that erasures have changed.
-func (r *replacement) storeSeeds(ctx context.Context, state *engine.State, newIDs map[uint64]uint64, voters []uint64) ([]*ledgerpb.Seed, error) {
+func (r *replacement) storeSeeds(
+	ctx context.Context, state *engine.State, newIDs map[uint64]uint64, voters []uint64,
+) ([]*ledgerpb.Seed, error) {
 	var records []*ledgerpb.Seed
 	for _, stored := range r.backup.Catalog.Seeds {
 		seed, centroidDigest := state.Pool.GetSeed(getNewID(newIDs, stored.Id)), stored.Centroid
@@ -250,7 +255,9 @@ func (r *replacement) storeSeeds(ctx context.Context, state *engine.State, newID
 func getNewID(newIDs map[uint64]uint64, id uint64) uint64 { return cmp.Or(newIDs[id], id) }
 
 // listGroupChanges returns the parts of the event that turns the groups of view into those of state, with the backup's names.
-func (r *replacement) listGroupChanges(ctx context.Context, view *ledger.View, state *engine.State, newIDs map[uint64]uint64) (parts []*ledgerpb.Event, _ error) {
+func (r *replacement) listGroupChanges(
+	ctx context.Context, view *ledger.View, state *engine.State, newIDs map[uint64]uint64,
+) (parts []*ledgerpb.Event, _ error) {
 	liveGroups := slices.DeleteFunc(slices.Clone(view.Catalog.Seeds), (*ledgerpb.Seed).GetSpare)
 	for _, seed := range r.decoded.Pool.ListGroups() {
 		id := getNewID(newIDs, seed.ID)

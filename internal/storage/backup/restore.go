@@ -84,7 +84,9 @@ func Restore(ctx context.Context, target Target, input io.Reader, now time.Time)
 	if err != nil {
 		return 0, err
 	}
-	state.Events = []*ledgerpb.Event{{Type: string(api.EventRestore), ByOperator: true, Evidence: evidence, UnixMilliseconds: now.UnixMilli()}}
+	state.Events = []*ledgerpb.Event{
+		{Type: string(api.EventRestore), ByOperator: true, Evidence: evidence, UnixMilliseconds: now.UnixMilli()},
+	}
 	_, err = replica.ProposeInMembership(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: state}}, membershipIndex)
 	// If a snapshot has brought the command's commit, this node has seen only the rejection of a second copy.
 	if errors.Is(err, ledger.ErrRejected) && replica.GetView().Control.Task.GetNamespace() == namespace {
@@ -163,7 +165,9 @@ func proposeImport(ctx context.Context, replica *replicated.Ledger, namespace ui
 }
 
 // importRecords passes each record but the last to importRecord, several at a time, and returns the last.
-func importRecords(ctx context.Context, reader *frameReader, importRecord func(context.Context, *backuppb.Record) error) (*ledgerpb.CreateTask, error) {
+func importRecords(
+	ctx context.Context, reader *frameReader, importRecord func(context.Context, *backuppb.Record) error,
+) (*ledgerpb.CreateTask, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelRecordCount)
 	for ctx.Err() == nil {

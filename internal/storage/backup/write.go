@@ -53,7 +53,9 @@ func waitForStall(ctx context.Context, replica *replicated.Ledger) error {
 
 // Write writes the backup of retention, with only the digest of each chunk in knownDigests.
 // It can fail with replicated.ErrSealMissed before the first byte of output.
-func Write(ctx context.Context, replica *replicated.Ledger, retention *replicated.Retention, store *catalog.Store, knownDigests []blob.Digest, output io.Writer) (err error) {
+func Write(
+	ctx context.Context, replica *replicated.Ledger, retention *replicated.Retention, store *catalog.Store, knownDigests []blob.Digest, output io.Writer,
+) (err error) {
 	startTime := getCountedTime(retention.PreviousView, time.Now())
 	captureContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -97,7 +99,8 @@ type entryWriter struct {
 }
 
 func (w *entryWriter) flushIfFull() bool {
-	if len(w.entries.Clients) >= maxClientsPerRecord || len(w.entries.Events) >= maxEventsPerRecord || len(w.entries.Samples) >= maxSamplesPerRecord {
+	if len(w.entries.Clients) >= maxClientsPerRecord || len(w.entries.Events) >= maxEventsPerRecord ||
+		len(w.entries.Samples) >= maxSamplesPerRecord {
 		w.err = w.flushEntries()
 	}
 	return w.err == nil

@@ -116,7 +116,10 @@ func (m *stateMachine) buildState(previous *committedState) *committedState {
 	advanceTask := func(taskNumber uint64) committedView {
 		return previous.findTask(taskNumber).replaceView(m.GetLedger(taskNumber).GetView())
 	}
-	next := &committedState{taskList: m.GetTaskList(), defaultTask: advanceTask(ledger.DefaultTaskNumber), absentTask: previous.absentTask, loadCount: m.loadCount.Load()}
+	next := &committedState{
+		taskList: m.GetTaskList(), defaultTask: advanceTask(ledger.DefaultTaskNumber),
+		absentTask: previous.absentTask, loadCount: m.loadCount.Load(),
+	}
 	for _, task := range next.taskList.Tasks {
 		next.namedTasks = append(next.namedTasks, advanceTask(task.Number))
 	}

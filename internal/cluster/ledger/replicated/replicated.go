@@ -150,7 +150,8 @@ func (l *Ledger) ProposeInMembership(ctx context.Context, command *ledgerpb.Comm
 	if err != nil {
 		return ledger.Result{}, err
 	}
-	if len(encoded) > consensus.MaxCommandBytes && (command.GetPublish() != nil || command.GetCreateTask() != nil || command.GetReplaceTask() != nil) {
+	if len(encoded) > consensus.MaxCommandBytes &&
+		(command.GetPublish() != nil || command.GetCreateTask() != nil || command.GetReplaceTask() != nil) {
 		return l.proposeParts(ctx, encoded, membershipIndex)
 	}
 	applied, err := l.Replica.ProposeInMembership(ctx, encoded, membershipIndex)
@@ -184,7 +185,8 @@ func (l *Ledger) ProposeReport(ctx context.Context, report *ledgerpb.Report) err
 // proposeParts commits an encoded command that exceeds a Raft entry. Nothing bounds the size of a catalog.
 func (l *Ledger) proposeParts(ctx context.Context, encoded []byte, membershipIndex uint64) (result ledger.Result, err error) {
 	for _, part := range ledger.SplitCommand([]byte(rand.Text()), encoded, consensus.MaxCommandBytes/4) {
-		if result, err = l.ProposeInMembership(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Part{Part: part}}, membershipIndex); err != nil {
+		if result, err = l.ProposeInMembership(ctx,
+			&ledgerpb.Command{Kind: &ledgerpb.Command_Part{Part: part}}, membershipIndex); err != nil {
 			break
 		}
 	}

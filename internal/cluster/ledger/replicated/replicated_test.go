@@ -25,7 +25,8 @@ func TestObservationOfADiscardedStoreHasNoCount(t *testing.T) {
 
 	expectCount := func(reader ledger.Getter, expected uint64) {
 		t.Helper()
-		if observation, err := machine.observeClient(ledger.DefaultTaskNumber, reader, []byte("a")); err != nil || observation.AcceptedUpdateCount != expected {
+		if observation, err := machine.observeClient(ledger.DefaultTaskNumber, reader, []byte("a")); err != nil ||
+			observation.AcceptedUpdateCount != expected {
 			t.Errorf("observeClient returned %v and error %v, expected a count of %d", observation, err, expected)
 		}
 	}

@@ -38,9 +38,12 @@ func (l *Ledger) RequestSeal(ctx context.Context, duration time.Duration, allows
 	if err != nil {
 		return 0, err
 	}
-	request := &ledgerpb.SealRequest{Epoch: view.GetOpenEpoch(), DurationMilliseconds: uint64(duration.Milliseconds()), AllowsHolding: allowsHolding}
+	request := &ledgerpb.SealRequest{
+		Epoch: view.GetOpenEpoch(), DurationMilliseconds: uint64(duration.Milliseconds()), AllowsHolding: allowsHolding,
+	}
 	earlier := view.Control.SealRequest
-	if earlier == nil || earlier.DurationMilliseconds > request.DurationMilliseconds || !allowsHolding && view.Control.FlushedEpoch < request.Epoch {
+	if earlier == nil || earlier.DurationMilliseconds > request.DurationMilliseconds ||
+		!allowsHolding && view.Control.FlushedEpoch < request.Epoch {
 		_, err = l.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_RequestSeal{RequestSeal: request}})
 	}
 	return request.Epoch, err
@@ -95,7 +98,9 @@ func (l *Ledger) AdvanceTime(ctx context.Context, elapsed time.Duration) (*ledge
 	}
 	isOwn := func(pending *ledgerpb.Advance) bool { return bytes.Equal(pending.Id, advance.Id) }
 	for {
-		if _, err := l.WaitForView(ctx, func(view *ledger.View) bool { return !slices.ContainsFunc(view.Control.PendingAdvances, isOwn) }); err != nil {
+		if _, err := l.WaitForView(ctx, func(view *ledger.View) bool {
+			return !slices.ContainsFunc(view.Control.PendingAdvances, isOwn)
+		}); err != nil {
 			return nil, err
 		}
 		outcome, err := ledger.ReadOutcome(l.Replica, advance.Id)

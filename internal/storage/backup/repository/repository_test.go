@@ -123,7 +123,8 @@ func (task testTask) writeBackup(_ context.Context, knownDigests blob.Manifest, 
 // checkBackup fails unless the backup with id has the bytes of the single-file backup of task.
 func checkBackup(r Repository, id string, task testTask) error {
 	var expected, actual bytes.Buffer
-	if err := errors.Join(task.writeBackup(context.Background(), nil, &expected), r.ReadBackup(context.Background(), id, &actual)); err != nil {
+	if err := errors.Join(task.writeBackup(context.Background(), nil, &expected),
+		r.ReadBackup(context.Background(), id, &actual)); err != nil {
 		return err
 	}
 	if !bytes.Equal(actual.Bytes(), expected.Bytes()) {
@@ -295,7 +296,8 @@ func (s corruptingStore) Put(ctx context.Context, key string, data []byte) error
 
 func TestBackupThatFailsVerificationIsNotComplete(t *testing.T) {
 	store := newMemoryStore()
-	_, err := Repository{corruptingStore{store}, api.DefaultTaskName}.WriteBackup(t.Context(), testTask{chunks: []string{"chunk-a"}}.writeBackup)
+	_, err := Repository{corruptingStore{store}, api.DefaultTaskName}.WriteBackup(t.Context(),
+		testTask{chunks: []string{"chunk-a"}}.writeBackup)
 	require.ErrorIs(t, err, ErrDamaged)
 	_, err = store.getRepository().WriteBackup(t.Context(), testTask{withheldChunks: []string{"chunk-b"}}.writeBackup)
 	require.ErrorContains(t, err, "which it lacks")

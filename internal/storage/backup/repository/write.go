@@ -51,7 +51,9 @@ type writer struct {
 // WriteBackup adds a backup, which is complete only once each of its objects has been read from the store and verified.
 // If source fails, the result has only WrittenByteCount, and the next run reuses the chunks.
 func (r Repository) WriteBackup(ctx context.Context, source Source) (Result, error) {
-	w := &writer{Repository: r, reusable: map[blob.Digest]objectName{}, intactBytes: map[blob.Digest]int64{}, isListed: map[blob.Digest]bool{}}
+	w := &writer{
+		Repository: r, reusable: map[blob.Digest]objectName{}, intactBytes: map[blob.Digest]int64{}, isListed: map[blob.Digest]bool{},
+	}
 	chunks, err := w.startRun(ctx)
 	if err != nil {
 		return Result{}, err
@@ -234,7 +236,8 @@ func (w *writer) checkState(state *ledgerpb.CreateTask) error {
 	return nil
 }
 
-// addObject has group store data, unless the store has it. A damaged object is written again under its name, which also repairs the earlier backups.
+// addObject has group store data, unless the store has it.
+// A damaged object is written again under its name, which also repairs the earlier backups.
 func (w *writer) addObject(ctx context.Context, group *errgroup.Group, data []byte) objectName {
 	digest := blob.ComputeDigest(data)
 	name, isReusable := w.reusable[digest]
