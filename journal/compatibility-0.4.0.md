@@ -1,6 +1,6 @@
 # Compatibility of 0.4.0
 
-The fixtures test stored data on simulated disks. These checks used real processes on one machine, once each.
+The fixtures test stored data on simulated disks. These checks used real processes on one machine, once each. The first three upgrades, with 600,000 parameters, passed again at `3314aebb`.
 
 ## Upgrades
 
@@ -19,7 +19,7 @@ Every command and flag remains. The libraries lost only `is_deployed`, the model
 
 ## The testers' reproductions
 
-They had not run since 0.3.1. Of 144 cases, 120 passed at first.
+They had not run since 0.3.1. Of 144 cases, 120 passed at first, and 125 at `6edde808`. The 16 adapted copies pass at `3314aebb`. The controls were not run.
 
 **Five showed one regression.** Over `http://`, Java asked for `Connection: close`. A gateway that closed without repeating that header left a dead socket in the JDK's pool, which probes it before a `POST` but not before a `PUT`.
 The retry of a resumable upload is a `POST` and then a `PUT`, so no upload ever succeeded. It is fixed.
