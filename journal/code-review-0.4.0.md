@@ -13,7 +13,7 @@ The reviewer read much of `serve/`, and parts of `cmd/acfl`, `epoch`, `consensus
 |---|---|---|
 | 1 | The files of `serve/coordinator` did not say what they hold. Membership and erasure were in `operation.go`, the status and the events in `query.go`, and downloads in `checkin.go` and `task.go` | Fixed: one file for each subject |
 | 2 | Nothing described the order in which a request meets the 24 files of `serve/server`. `pipeline.go` also authorized, and wrote refusals. The log dropped the cause of a refusal, even one whose comment said that it "is only logged" | Fixed: a package comment, three files, and `cause` in the log |
-| 3 | 1,720 Go lines exceeded 140 columns, and 375 exceeded 160. Many assigned three unrelated values at once | Reduced to 787 and 164. A tool broke the lines and compared the syntax trees |
+| 3 | 1,720 Go lines exceeded 140 columns, and 375 exceeded 160. Many assigned three unrelated values at once | Reduced to 556 and 113, mostly in `learn/` and the client libraries, which were left alone. A tool broke the lines and compared the syntax trees |
 | 4 | Three functions that most features must change exceeded 70 lines. `describeEvent` (100) chose its text by branches that overrode each other. `runNode` (81) and `openTask` (80) mixed the order of the start with options and policies | Fixed. 300,000 random events got the same sentences from the new package `description` |
 | 5 | Logic was written several times: the fsync of a directory in five packages, a bounded parallel loop in three, a retry loop in two, and the change of a node's options in 23 places of its tests | Fixed: `base/vfsutil`, `base/syncutil` and `configureNode` |
 | 6 | The journal had 472 files in one directory, and 291 named their finder's working name or report number | Fixed: `bugs/` and an index |
@@ -24,7 +24,7 @@ The reviewer read much of `serve/`, and parts of `cmd/acfl`, `epoch`, `consensus
 | 11 | 107 test files share the package `serve/node`, which takes minutes, and many define methods for the others | Partly fixed: eight such methods moved to `cluster*_test.go` |
 | 12 | Only tests call `Replica.Propose`, `OfferLeadership`, `Coordinator.WriteBackup`, `tensor.AliasAsFloats` and `kv.Memory` | Kept: tests of other packages need them |
 
-No linter enforces the lengths of lines or functions. The remaining long lines are mostly messages, struct tags and tables of tests.
+No linter enforces the lengths of lines or functions.
 
 ## Mechanisms that a redesign was to replace
 

@@ -82,7 +82,7 @@ Corrected, with 2 million updates, an update costs a node 32 µs, of which 9.6 a
 
 ## All changes together, against 0.3.1
 
-Commit `28275ca1`, whose longest interval is [20 ms](target-on-machines.md#the-briefs-load), alternated with `823a1fb` on an otherwise idle machine of 32 cores. Both got the generator of `823a1fb`.
+Commit `28275ca1`, whose longest interval is [20 ms](target-on-machines.md#the-load-of-031), alternated with `823a1fb` on an otherwise idle machine of 32 cores. Both got the generator of `823a1fb`.
 Every run was verified. The windows were 14 to 34 s, so large had only 3 or 4 epochs, which need not cover three releases.
 
 | Case | 0.3.1, CPU ms | Now | Ratio of the medians | Aim | p99 of 0.3.1, ms | Now |
@@ -95,7 +95,7 @@ The pairs of medium give 0.44, 0.47 and 0.45, and 0.3.1 reached only 301 of 330 
 
 ## One wait for each step
 
-With [zones 10 ms apart](target-on-machines.md#the-briefs-load) the median was 133 ms, against 94 to 101 in 0.3.1. A check-in needs five round trips: two for its read, one for its fragments and two for its `Accept`.
+With [zones 10 ms apart](target-on-machines.md#the-load-of-031) the median was 133 ms, against 94 to 101 in 0.3.1. A check-in needs five round trips: two for its read, one for its fragments and two for its `Accept`.
 A request also waited for the follower's round, and then reached the leader just after its flush, which assumed a shorter link.
 
 Twelve local nodes without TLS ran behind a proxy that delays by 5 ms each way, at 250 check-ins a second of 1.4 million parameters. Each row is one run on a busy machine, in ms, and includes those above it.

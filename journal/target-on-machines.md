@@ -38,7 +38,7 @@ Checking in until no trial is open gives all 12. The runs were not repeated with
 
 Not run: 20 minutes, a backup, 24 nodes, a cache in front, and a load that obeys deferrals.
 
-## The brief's load
+## The load of 0.3.1
 
 Each row is a new cluster on the same VMs, measured for 35 to 40 s.
 
