@@ -103,3 +103,13 @@ The last column counts the schedules that retired, with 3 sampled clients and ou
 
 The one after the fix was mostly a part of the largest community, 5 of whose sampled clients had moved to other groups.
 Whether the bug had become more frequent since 0.3.1 was not determined, and the 500 schedules were not repeated with the fix.
+
+### The schedules of the release
+
+At 697abe68, 499 of 500 schedules of `TestSchedule` passed (seeds from 5000, 180 s, 3 to 5 nodes). Earlier commits passed 291 of 291, and 29 of 29 of `TestPrivateSchedule`.
+
+Seed 5005 failed only `communities`: the first review retired the initial seed of a community of 19 clients. Two disks were replaced and one wiped in its first 10 s.
+That run kept no sample, and 54 reruns passed, so the cause is inferred from those. In 7 of 48, the review retired a seed to which 4 or 5 of that community's clients had reported.
+In the four that were examined, its sample had 2 or 3 of them, and about 77% of the task's clients.
+
+The wait above covers only a confirmed group. An initial seed has no stored count of clients, so nothing tells it from one that really has 3. Only replicating the sample would, and that was not attempted.
