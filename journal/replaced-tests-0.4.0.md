@@ -108,3 +108,14 @@ The same tester read every edit of an existing test from 30 commits before 74e85
 | `TestEveryPublishedModelHasFurtherClients` | Stricter | It draws replacements too, and compares with a group's last model in any manifest. A change of an entry's name alone no longer needs further clients; a change of its bytes does |
 | `scripts/test`, `graph_training_test.go` | As strict | The graph tests moved to a second environment, and all still run |
 | The other 11 files | As strict | New tests, new assertions, changed signatures, and a lock against a data race in a test |
+
+From c469d591 to 88b717ec, most edits only break lines or rename, so they were compared token by token. These change what a test asserts:
+
+| Test | Verdict | Finding |
+|---|---|---|
+| `TestEntriesOfRestartedLeaderSetFloor` | As strict | The test was wrong: healing the network could deliver the crashed leader's entry, after which an election is legitimate. Its assertions, seed and timeouts are unchanged |
+| `TestHeldUpdateIsPublishedExactlyOnce` | By design | A backup no longer has exactly the updates up to its seal. `TestBackupHasTheClientRecordsOfExactlyItsUpdates` has the new invariant |
+| `TestBackupUnderLoadHasTheUpdatesOfExactlyItsClients` | Stricter | Five backups, with resends and a replacement. It no longer requires the last update to be absent, but that some backup omits one |
+| `TestLossOfAWorkerClearsTheSuspicionOfOwners` | By design | The lost worker itself now stays suspect, and the expected owners are still exact |
+| The verifier's restores | As strict | `first_omitted_epochs` replaces `backup_epoch` |
+| The conformance scenario `selection_candidates` | As strict | The successor is now the sixth group, since the first ones of other locales fill unused slots |
