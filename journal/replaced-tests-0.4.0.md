@@ -62,7 +62,7 @@ And a backup of another cluster could give the query of an earlier body a receip
 
 Of 191 whole-node schedules (`TestSchedule`, seeds from 100), 84 ran with holes simulated as unsynced writes of zeros. The processors allowed no more. One failed, and **its cause is unknown**:
 at seed 238 (4 nodes, with holes), the removal of node 7 during `add-and-remove+flapping` did not end within the recovery timeout. No other check failed, and the nodes' log was not kept.
-Four more runs of that seed passed, as did 80 schedules of 60 s with only that fault and `bit-flip+flapping`.
+Four more runs of that seed passed, as did 80 schedules of 60 s with only that fault and `bit-flip+flapping`. The cause was [found later](bugs/leadership-returns-to-removed-node.md).
 
 `TestMarginRecoversUnderContinuousUploadsWhileAStorageNodeIsSlow` failed in 2 of 26 runs. Its clock is simulated, so the cause is an order of goroutines and not the machine's speed.
 

@@ -113,3 +113,6 @@ That run kept no sample, and 54 reruns passed, so the cause is inferred from tho
 In the four that were examined, its sample had 2 or 3 of them, and about 77% of the task's clients.
 
 The wait above covers only a confirmed group. An initial seed has no stored count of clients, so nothing tells it from one that really has 3. Only replicating the sample would, and that was not attempted.
+
+At 19ca1e53, 300 of 301 passed (seeds from 6000). Seed 6016 also failed only `communities`, and 8 reruns passed. A community of 19 clients lost its group in the first review's retirements,
+or in one that followed the wipe of two of five disks by 1.4 s. Either way the seed had fewer than 4 sampled clients. Whether the sample had lost some, or the clients were spread over several seeds, is unknown.
