@@ -8,14 +8,14 @@ The runs used `c469d591` or `9c156dac`, on one Xeon core each.
 - All 21 reports of the recorded workloads equal those of `609dede8` in every field but the speed. One was repeated at `748ca3ee`, with the same scores.
 - The simulator is deterministic, so 0.3.1's column is that of [the matrix](deployed-loss-matrix.md). Two of its runs were repeated, and agree.
 - The first version ran all 21. It has no `--central`, so its gaps were computed from its reports' losses. It recovers 28 to 30 dialects and 15 to 17 languages, and its worst gap is 3.3.
-- The neural runs share one prepared dataset. Seed 1 of 0.3.1 is [an earlier run](worse-than-initial-model.md#the-neural-benchmark) on it. A run of 0.4.0 took 55 CPU minutes, so no other case was repeated.
+- The neural runs share one prepared dataset. Seed 1 of 0.3.1 is [an earlier run](bugs/worse-than-initial-model.md#the-neural-benchmark) on it. A run of 0.4.0 took 55 CPU minutes, so no other case was repeated.
 
 ## The limits
 
 | Limit | Result |
 |---|---|
 | A rise of at most 0.10 | Met in 35 runs: 0.050 |
-| An excess of at most 0.05 | **Missed** once: 0.0504 on `languages-topical`, seed 1, [mostly from one client](worse-than-initial-model.md#catalan). The other 34 have at most 0.015 |
+| An excess of at most 0.05 | **Missed** once: 0.0504 on `languages-topical`, seed 1, [mostly from one client](bugs/worse-than-initial-model.md#catalan). The other 34 have at most 0.015 |
 | A mean gap at most 0.005 above 0.3.1's | **Missed** in 3 of 35: nightly `languages`, seed 1, by 0.007; `languages-topical`, seeds 2 and 3, by 0.007 |
 | As many recovered communities | One fewer on `dialects-hard`, seed 2, and on `languages-topical`, seed 1, with 40% reporters |
 | A neural rise of at most 0.15, and a loss at most 0.02 above 0.3.1's | Met: 0.059; +0.002, -0.010, +0.016 |
