@@ -109,3 +109,16 @@ only not accepting would bound the cost, and the CLI and the health probes would
 
 **It explains 5 to 10 points of the loss, and not the rest.** No other part of the profile grew by more than 3 points. The one run whose generator kept its schedule lost only 3%,
 and a late generator leaves handshakes and check-ins without their upload, so the rest may be the measurement. Nine runs on 2 cores gave nothing, since the nodes got between 0.6 and 2 of them.
+
+## Generators on other machines
+
+Three nodes shared 2 cores of a virtual machine, and 8 others generated the load, at `13274bfc`. Each figure is the goodput of 15 s on a new cluster. No generator dropped an arrival, and there was no further election.
+
+| Offered a second | Goodput | Of that at 1,300, % |
+|---|---|---|
+| 1,300 | 654 / 827 / 800 | |
+| 4,400 | 661 / 548 / 526 | 101 / 66 / 66 |
+| 11,000 | 437 / 423 / 437 | 67 / 51 / 55 |
+
+**So the loss is real, and the guess that it was the measurement was wrong.** Both cores were busy throughout. Its cause is still unknown, so no deterministic test shows it.
+Two figures at 11,000 are scaled from the 6 and 7 generators that wrote a report. The runs are not verified, since their drain of 5 s left uploads without an answer.

@@ -71,9 +71,15 @@ and it did not expect a library to time out while no side had a majority. Every 
 **Open, and without a test:** an epoch that has been restarted twice releases nothing, and logs `no majority of the nodes can store the epoch's blobs` as an error for each group.
 An abandoned `restore --replace` also counts as a restart, so that happened in seed 4 while no disk lacked space. The cause of the other restart is unknown. The updates stayed buffered, and no check failed.
 
+## On real machines
+
+A version of the check without the library's task ran once on 12 virtual machines, for 360 s, with the Go code of `13274bfc`. A power loss there drops all unsynced writes.
+All 12 lost power three times, once during a partition of 5 from 7. Three single nodes lost power, one was paused, and four disks were wiped at once.
+Every check held for the 6,321 acknowledged updates of four tasks, with 12 restores. The longest gap between receipts was 10.4 s, of which the nodes were off for 5.
+
 ## Not covered
 
-- Power loss: a kill keeps the page cache. A version of the check without the library's task takes its faults from outside, for real machines; these results do not include such a run.
+- A power loss on a device, and P6 through a library during the nodes' power losses.
 - Clock skew, slow or failing disks, copies of the cluster, `epoch discard`, task deletion under faults and upgrades. The repository's own tests have them.
 - Overload, and the target's size and rate. A run acknowledges about 20 updates a second.
 - The quality of grouping and learning, the amount of privacy noise, deferrals of converged groups, and the Go, Java and C libraries.

@@ -138,7 +138,7 @@ Both were verified, and both held 1,200 a second for their first 90 s. **The lin
 Other VMs were starved in turn, and each one that fell behind cost an attempt. Once epochs exceed 20 s the cluster refuses uploads, and their retries come in waves. With more nodes, one is slow more often.
 Link probes between all pairs also took 300 MB/s in the first run, and 78 in the second.
 
-Untried, in the order of their expected gain:
+[The next runs](where-the-time-goes.md) found the barrier a smaller cause than this assumed. Untried then, in the order of their expected gain:
 
 1. Publish the groups whose owners have finished, and hold the others' updates for the next epoch.
 2. Bound an epoch's updates by holding the rest, and refuse uploads only for a lack of disk space.
