@@ -68,7 +68,7 @@ They also found both bugs that were planted in a node: the tenth update of an ep
 Seed 11 ran the planted bugs, and seeds 1 to 3 unfinished versions of the check. Seeds 2 and 4 failed by bugs of the check itself: it killed its publisher before it asked whether that ran,
 and it did not expect a library to time out while no side had a majority. Every other check held in both. The longest time without a receipt in a task was 19.5 s, while two runs shared the cores.
 
-**Open, and without a test:** an epoch that has been restarted twice releases nothing, and logs `no majority of the nodes can store the epoch's blobs` as an error for each group.
+**Open:** an epoch that has been restarted twice releases nothing, and logs `no majority of the nodes can store the epoch's blobs` as an error for each group.
 An abandoned `restore --replace` also counts as a restart, so that happened in seed 4 while no disk lacked space. The cause of the other restart is unknown. The updates stayed buffered, and no check failed.
 
 ## On real machines

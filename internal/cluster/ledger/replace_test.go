@@ -5,6 +5,7 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 const replacementID, replacedVersion = 7, 1000
@@ -59,4 +60,17 @@ func TestReplacementIsRejectedUnlessItAccountsForEveryErasure(t *testing.T) {
 	h.expectRejected(replacement)
 	replacement.GetReplaceTask().ErasureCount = 1
 	h.expectApplied(replacement)
+}
+
+// The leader takes a RestartCount above 1 for a lack of disk space, and then only buffers the epoch's updates.
+func TestAbandonedRestoresDoNotCountAsLackOfSpace(t *testing.T) {
+	h := newHarness(t)
+	h.expectApplied(h.buildSeal())
+	for id := range uint32(2) {
+		retention := &ledgerpb.Retention{Id: id + 1, Replacement: true}
+		h.expectApplied(&ledgerpb.Command{Kind: &ledgerpb.Command_AddRetention{AddRetention: retention}})
+		h.expectApplied(buildDeleteRetention(retention.Id))
+	}
+	restartCount := h.GetView().Control.Sealed.RestartCount
+	require.True(xfail.Mark(t), restartCount <= 1, "RestartCount is %d, expected at most 1", restartCount)
 }
