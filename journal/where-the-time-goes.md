@@ -43,7 +43,7 @@ Phases are the means of successful attempts, as half done, 90% and last. A step'
 | Case | Commit | Uploads a second | Starved nodes | Period, s | Sum, s | Step, s | A step's parts, s |
 |---|---|---|---|---|---|---|---|
 | The target | `9d14f684` | 664 | 3 of 12 | 8.5 | 0.6, 0.8, 1.0 | 3.3, 5.2, 6.7 | 2.4, 1.1, 0.9 |
-FINROW
+| The same after the changes | `13274bfc` | 665 | 2 of 12 | 9.0 | 0.7, 0.9, 1.2 | 3.7, 5.5, 6.7 | 2.1, 1.3, 0.9 |
 | 1,000 offered | `9d14f684` | 828 | 2 of 12 | 16.5 | 0.9, 1.5, 2.1 | 4.1, 7.1, 8.8 | 4.0, 1.4, 1.3 |
 | A zone's rebuild, during a backup | `697abe68` | 603 | 3 of 12 | 28 | 4.8, 6.3, 6.9 | 10.2, 13.5, 16.0 | 5.6, 4.0, 1.7 |
 | 24 nodes, 1,200 offered | `13274bfc` | 927 | 8 of 24 | 30 | 1.2, 1.8, 2.2 | 4.6, 9.0, 12.0 | 4.8, 2.9, 1.7 |
@@ -89,7 +89,9 @@ All 846,159 acknowledged updates were applied. The mean was 587 a second, at a p
 | 640 to 1,440 | It is rebuilt | 603 | 11 |
 
 The backup had 39 GB and took 19 minutes. The zone was rebuilt between 11 and 14.5 minutes after its start, of which the last had no load. Disks reached 22.1 GB.
-FIVETEXT
+
+At `13274bfc`, with all up and after 90 s of warm-up, a check-in had a p50 of 311 ms and a p99 of 1.5 s. With five nodes killed and 725 asks a second that obeyed deferrals, 376 were acknowledged at a p99 of 1.5 s, with 75 refusals.
+So a fleet that obeys deferrals fares far better with 7 nodes than this load, which ignores them, did with 8.
 
 ## What stands in the way
 
