@@ -91,7 +91,7 @@ All 846,159 acknowledged updates were applied. The mean was 587 a second, at a p
 The backup had 39 GB and took 19 minutes. The zone was rebuilt between 11 and 14.5 minutes after its start, of which the last had no load. Disks reached 22.1 GB.
 
 At `13274bfc`, with all up and after 90 s of warm-up, a check-in had a p50 of 311 ms and a p99 of 1.5 s. With five nodes killed and 725 asks a second that obeyed deferrals, 376 were acknowledged at a p99 of 1.5 s, with 75 refusals.
-So a fleet that obeys deferrals fares far better with 7 nodes than this load, which ignores them, did with 8.
+So a fleet that obeys deferrals has a far lower latency with 7 nodes than one that ignores them had with 8.
 
 ## What stands in the way
 
