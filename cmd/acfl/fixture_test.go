@@ -87,16 +87,29 @@ type testCluster struct {
 	taskID string
 }
 
+// startTestCluster returns once every node is serving. A node is ready for clients earlier, while it is repairing.
 func startTestCluster(t *testing.T, nodeCount int, configure func(*config.Config)) *testCluster {
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	return wrapCluster(t, clustertest.Start(t, localcluster.Options{NodeCount: nodeCount, Secure: true, Executable: executable, Configure: func(c *config.Config) {
+	c := wrapCluster(t, clustertest.Start(t, localcluster.Options{NodeCount: nodeCount, Secure: true, Executable: executable, Configure: func(c *config.Config) {
 		c.EpochInterval.Duration = 200 * time.Millisecond
 		c.Grouping.InitialSeeds, c.Grouping.MinReleaseClients = testInitialSeeds, testMinClientCount
 		if configure != nil {
 			configure(c)
 		}
 	}}))
+	c.waitUntilServing()
+	return c
+}
+
+func (c *testCluster) waitUntilServing() {
+	c.t.Helper()
+	for _, endpoint := range c.GetEndpoints() {
+		require.WaitUntil(c.t, testTimeout, endpoint+" is serving", func() bool {
+			output, err := c.tryCommand("status", "--endpoints", endpoint)
+			return err == nil && strings.Contains(output, "(serving)")
+		})
+	}
 }
 
 func wrapCluster(t *testing.T, cluster *localcluster.Cluster) *testCluster {

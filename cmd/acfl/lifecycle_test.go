@@ -148,6 +148,7 @@ func TestRollingRestartLosesNothing(t *testing.T) {
 		c.requireReceipt(participant.sendUpdate(2, encodeValidUpdate()))
 	}
 	c.requireAppliedCount(6)
+	c.waitUntilServing()
 	c.requireOutput("3 serving", "cluster", "status")
 
 	node := c.GetNodes()[0]
