@@ -11,7 +11,7 @@ import (
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
-// Backup converts the records of one backup. Those of the current format pass unchanged. It is safe for concurrent use.
+// Backup converts the records of one backup. Those from ledger.BaseFormatVersion on pass unchanged. It is safe for concurrent use.
 // The records must have been decoded with their unknown fields.
 type Backup struct {
 	FormatVersion uint32
@@ -26,7 +26,7 @@ type Backup struct {
 
 // ConvertEntries returns the records to import in place of entries. ConvertState returns those that it defers.
 func (b *Backup) ConvertEntries(entries *ledgerpb.Import) *ledgerpb.Import {
-	if b.FormatVersion == ledger.FormatVersion {
+	if b.FormatVersion >= ledger.BaseFormatVersion {
 		return entries
 	}
 	b.mutex.Lock()
@@ -59,7 +59,7 @@ func (b *Backup) ConvertEntries(entries *ledgerpb.Import) *ledgerpb.Import {
 func (b *Backup) ConvertState(
 	ctx context.Context, state *ledgerpb.CreateTask, store *catalog.Store, stamp uint64, voters []uint64,
 ) (_ *ledgerpb.Import, err error) {
-	if b.FormatVersion == ledger.FormatVersion {
+	if b.FormatVersion >= ledger.BaseFormatVersion {
 		return &b.deferred, nil
 	}
 	old := format4pb.Transcode[format4pb.CreateTask](state)

@@ -1,4 +1,4 @@
-// Package migration converts what releases up to 0.3.1 stored, in ledger formats 1 to 4, to ledger.FormatVersion.
+// Package migration converts what releases up to 0.3.1 stored, in ledger formats 1 to 4, to ledger.BaseFormatVersion.
 // No other package knows those formats.
 //
 // The upgrade stops the cluster. Its nodes stop at different log indexes and hold only fragments of most blobs,
@@ -110,7 +110,7 @@ func (l Leader) migrateTask(
 	migrated := &ledgerpb.MigratedTask{
 		Number: task.Number, Control: format4pb.Transcode[ledgerpb.Control](view.Control), Catalog: &ledgerpb.Catalog{},
 	}
-	if migrated.Control.FormatVersion = ledger.FormatVersion; !view.HasTask() {
+	if migrated.Control.FormatVersion = ledger.BaseFormatVersion; !view.HasTask() {
 		return migrated, nil
 	}
 	store, err := l.OpenStore(ctx, task)

@@ -21,7 +21,7 @@ import (
 
 const (
 	// LatestVersion is the highest version that is read. The version of a backup is the ledger format of its records.
-	LatestVersion = 5
+	LatestVersion = 6
 	// firstSeededVersion is the first version that seeds the first checksum, which detects a damaged version digit.
 	firstSeededVersion = 3
 	// maxRecordBytes fits the largest blob, which is a task in one part.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -19,9 +20,9 @@ import (
 
 const maxSharedPrefixBytes = 255
 
-// EncodeCommand returns the Raft entry of command.
+// EncodeCommand returns the Raft entry of command. Its format version defaults to FormatVersion.
 func EncodeCommand(command *ledgerpb.Command) ([]byte, error) {
-	command.FormatVersion = FormatVersion
+	command.FormatVersion = cmp.Or(command.FormatVersion, FormatVersion)
 	batch := command.GetAcceptBatch()
 	if batch == nil {
 		return proto.Marshal(command)

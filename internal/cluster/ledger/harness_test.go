@@ -20,12 +20,17 @@ type harness struct {
 	set          *Set
 	store        *kv.Memory
 	attemptCount int
+	// formatVersion is that of the commands.
+	formatVersion uint32
 	// log holds every applied command.
 	log [][]byte
 }
 
-func newHarness(t require.TestingT) *harness {
+func newHarness(t require.TestingT) *harness { return newHarnessWithFormat(t, FormatVersion) }
+
+func newHarnessWithFormat(t require.TestingT, formatVersion uint32) *harness {
 	h := newEmptyHarness(t)
+	h.formatVersion = formatVersion
 	seeds := []*ledgerpb.Seed{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4, Spare: true}}
 	create := &ledgerpb.CreateTask{Generation: 1, Task: &ledgerpb.Task{Id: "task"}, Catalog: &ledgerpb.Catalog{Seeds: seeds, NextSeedId: 5}}
 	h.expectApplied(&ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: create}})
@@ -49,6 +54,7 @@ func (h *harness) applyEncoded(encoded []byte) Result {
 
 func (h *harness) applyCommand(command *ledgerpb.Command) Result {
 	h.Helper()
+	command.FormatVersion = h.formatVersion
 	encoded, err := EncodeCommand(command)
 	require.NoError(h, err)
 	return h.applyEncoded(encoded)

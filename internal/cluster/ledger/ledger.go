@@ -87,7 +87,7 @@ func decodeCommand(encoded []byte) (*ledgerpb.Command, error) {
 	if err := proto.Unmarshal(encoded, command); err != nil {
 		return nil, fmt.Errorf("decode ledger command: %w", err)
 	}
-	if command.FormatVersion != FormatVersion {
+	if command.FormatVersion < BaseFormatVersion || command.FormatVersion > FormatVersion {
 		return nil, newFormatError("ledger command", command.FormatVersion)
 	}
 	return command, expandBatch(command.GetAcceptBatch())
@@ -132,6 +132,8 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 		err = l.submitOperation(store, kind.SubmitOperation)
 	case *ledgerpb.Command_ChangeClient:
 		err = l.changeClient(store, kind.ChangeClient)
+	case *ledgerpb.Command_UpgradeFormat:
+		// Set.Apply has raised the version.
 	case *ledgerpb.Command_MigrationPart:
 		err = newRejection("the ledger is already migrated")
 	default:
@@ -140,13 +142,13 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 	return l.finishCommand(store, result, err)
 }
 
-// finishCommand turns a rejection into a Result, and sets the stored format version after a success.
+// finishCommand turns a rejection into a Result, and gives a ledger without a format version the base one after a success.
 func (l *Ledger) finishCommand(store kv.Store, result Result, err error) (Result, error) {
 	if errors.Is(err, ErrRejected) {
 		return Result{Rejection: err}, nil
 	}
-	if err == nil && l.view.Control.FormatVersion != FormatVersion {
-		l.updateControl(store, func(control *ledgerpb.Control) { control.FormatVersion = FormatVersion })
+	if err == nil && l.view.Control.FormatVersion < BaseFormatVersion {
+		l.updateControl(store, func(control *ledgerpb.Control) { control.FormatVersion = BaseFormatVersion })
 	}
 	return result, err
 }

@@ -89,6 +89,9 @@ func (s *Set) Apply(store kv.Store, encoded []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if command.FormatVersion == FormatVersion && !s.defaultLedger.view.HasFormat6() {
+		s.upgradeFormat(store)
+	}
 	switch target := s.GetLedger(command.TaskNumber); {
 	case command.GetAddTask() != nil:
 		err = s.addTask(store, command.GetAddTask())
@@ -126,6 +129,9 @@ func (s *Set) addTask(store kv.Store, task *ledgerpb.NamedTask) error {
 		MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes,
 	})
 	s.named[task.Number] = New()
+	if view.HasFormat6() {
+		s.upgradeFormat(store)
+	}
 	return s.named[task.Number].ApplyVoters(GetKeyPrefix(task.Number).WrapStore(store), view.Control.Voters)
 }
 

@@ -28,7 +28,7 @@ type Machine struct {
 // LoadOldState returns nil if reader is migrated, or if no command has changed it.
 func LoadOldState(reader kv.Reader) (*Set, error) {
 	control := &format4pb.Control{}
-	if err := readRecord(reader, controlKey, control); err != nil || control.FormatVersion >= ledger.FormatVersion {
+	if err := readRecord(reader, controlKey, control); err != nil || control.FormatVersion >= ledger.BaseFormatVersion {
 		return nil, err
 	}
 	// Every cluster starts with a Control record, which has its voters.
@@ -73,7 +73,7 @@ func (m *Machine) Apply(store kv.Store, encoded []byte) (*ledger.Result, error) 
 		return nil, fmt.Errorf("decode ledger command: %w", err)
 	}
 	switch {
-	case command.FormatVersion < ledger.FormatVersion:
+	case command.FormatVersion < ledger.BaseFormatVersion:
 		return &ledger.Result{}, m.replayCommand(store, encoded)
 	case m.old == nil:
 		return nil, nil

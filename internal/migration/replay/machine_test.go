@@ -56,7 +56,7 @@ func (m *testMachine) buildParts(commandID string) []*ledgerpb.Part {
 	task := &ledgerpb.MigratedTask{
 		Control: format4pb.Transcode[ledgerpb.Control](view.Control), Catalog: format4pb.Transcode[ledgerpb.Catalog](view.Catalog),
 	}
-	task.Control.FormatVersion, task.Control.Task.MaxPersonalSampleVersion = ledger.FormatVersion, m.maxPersonalSampleVersion
+	task.Control.FormatVersion, task.Control.Task.MaxPersonalSampleVersion = ledger.BaseFormatVersion, m.maxPersonalSampleVersion
 	command := &ledgerpb.Migration{Generation: view.Control.Generation, Tasks: []*ledgerpb.MigratedTask{task}}
 	return ledger.SplitCommand([]byte(commandID), format4pb.Encode(command), 8)
 }

@@ -205,6 +205,7 @@ func (n *Node) startComponents(o Options) (err error) {
 	n.transport.Handle(methodCheckServing, n.handleCheckServing)
 	n.transport.Handle(methodGetAuthRules, n.handleGetAuthRules)
 	n.transport.Handle(methodOpenTasks, n.handleOpenTasks)
+	n.transport.Handle(methodConfirmFormat, func(context.Context, uint64, []byte) ([]byte, error) { return nil, nil })
 	transport.HandleProto(n.transport, methodGetTaskList, n.handleGetTaskList)
 	if err := n.reconcileTasks(context.Background()); err != nil {
 		o.Logger.Error(reconcileFailureMessage, "error", err)
@@ -213,7 +214,7 @@ func (n *Node) startComponents(o Options) (err error) {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
 	n.ledger.Replica.Start()
-	n.runInBackground(n.followTaskList, n.followPeerTaskLists, n.repairAfterStart, n.repairAfterRemovals)
+	n.runInBackground(n.followTaskList, n.followPeerTaskLists, n.repairAfterStart, n.repairAfterRemovals, n.upgradeFormat)
 	n.runInBackground(migration.Leader{Ledger: n.ledger, OpenStore: n.openCatalog, Logger: o.Logger}.Run)
 	return nil
 }

@@ -105,6 +105,10 @@ func (target Target) loadBackup(
 		return nil, err
 	}
 	converter := &migration.Backup{FormatVersion: reader.frames.GetVersion()}
+	if version := target.DefaultLedger.GetView().Control.FormatVersion; converter.FormatVersion > version {
+		return nil, fmt.Errorf("%w: it has format version %d, and this cluster %d; upgrade every member first",
+			ErrInvalid, converter.FormatVersion, version)
+	}
 	importEntries := func(ctx context.Context, entries *ledgerpb.Import) error {
 		if err := clearLiftedBlocks(target.DefaultLedger, entries.Clients); err != nil {
 			return err

@@ -66,7 +66,7 @@ func Write(
 	}
 	closeSnapshot := sync.OnceValue(atSeal.Close)
 	defer func() { err = errors.Join(err, closeSnapshot()) }()
-	writer, err := newFrameWriter(output, ledger.FormatVersion)
+	writer, err := newFrameWriter(output, view.Control.FormatVersion)
 	if err != nil {
 		return err
 	}

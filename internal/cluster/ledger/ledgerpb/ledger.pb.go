@@ -98,6 +98,8 @@ type Command struct {
 	//	*Command_DeleteRetention
 	//	*Command_RecordBackup
 	//	*Command_ReplaceTask
+	//	*Command_UpgradeFormat
+	//	*Command_CompleteRepair
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The task whose ledger applies the command. The default task has number 0.
 	TaskNumber    uint64 `protobuf:"varint,15,opt,name=task_number,json=taskNumber,proto3" json:"task_number,omitempty"`
@@ -320,6 +322,24 @@ func (x *Command) GetReplaceTask() *ReplaceTask {
 	return nil
 }
 
+func (x *Command) GetUpgradeFormat() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_UpgradeFormat); ok {
+			return x.UpgradeFormat
+		}
+	}
+	return false
+}
+
+func (x *Command) GetCompleteRepair() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CompleteRepair); ok {
+			return x.CompleteRepair
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetTaskNumber() uint64 {
 	if x != nil {
 		return x.TaskNumber
@@ -411,6 +431,16 @@ type Command_ReplaceTask struct {
 	ReplaceTask *ReplaceTask `protobuf:"bytes,131,opt,name=replace_task,json=replaceTask,proto3,oneof"`
 }
 
+type Command_UpgradeFormat struct {
+	// Has no effect but that of its format_version. See format.go.
+	UpgradeFormat bool `protobuf:"varint,140,opt,name=upgrade_format,json=upgradeFormat,proto3,oneof"`
+}
+
+type Command_CompleteRepair struct {
+	// Clears Control.pending_repair if the membership generation is still this one. Since format 6.
+	CompleteRepair uint64 `protobuf:"varint,141,opt,name=complete_repair,json=completeRepair,proto3,oneof"`
+}
+
 func (*Command_CreateTask) isCommand_Kind() {}
 
 func (*Command_AcceptBatch) isCommand_Kind() {}
@@ -448,6 +478,10 @@ func (*Command_DeleteRetention) isCommand_Kind() {}
 func (*Command_RecordBackup) isCommand_Kind() {}
 
 func (*Command_ReplaceTask) isCommand_Kind() {}
+
+func (*Command_UpgradeFormat) isCommand_Kind() {}
+
+func (*Command_CompleteRepair) isCommand_Kind() {}
 
 // Part is a slice of an encoded Publish or CreateTask that exceeds a Raft entry. The last part applies that command.
 type Part struct {
@@ -3209,8 +3243,10 @@ type Control struct {
 	FlushedEpoch uint64 `protobuf:"varint,54,opt,name=flushed_epoch,json=flushedEpoch,proto3" json:"flushed_epoch,omitempty"`
 	// The wall time at which the latest verified backup began, or 0. It only feeds a metric.
 	VerifiedBackupUnixMilliseconds int64 `protobuf:"varint,130,opt,name=verified_backup_unix_milliseconds,json=verifiedBackupUnixMilliseconds,proto3" json:"verified_backup_unix_milliseconds,omitempty"`
-	unknownFields                  protoimpl.UnknownFields
-	sizeCache                      protoimpl.SizeCache
+	// Set while data that was stored under other voters may not survive the loss of a minority of these. Since format 6.
+	PendingRepair *Repair `protobuf:"bytes,140,opt,name=pending_repair,json=pendingRepair,proto3" json:"pending_repair,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -3355,6 +3391,59 @@ func (x *Control) GetVerifiedBackupUnixMilliseconds() int64 {
 	return 0
 }
 
+func (x *Control) GetPendingRepair() *Repair {
+	if x != nil {
+		return x.PendingRepair
+	}
+	return nil
+}
+
+// Repair is the work that a change of the voters leaves. See repair.go.
+type Repair struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last epoch that has accepted an update under other voters, or 0 if all of those were published.
+	LastEpoch     uint64 `protobuf:"varint,1,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repair) Reset() {
+	*x = Repair{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repair) ProtoMessage() {}
+
+func (x *Repair) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repair.ProtoReflect.Descriptor instead.
+func (*Repair) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Repair) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
 type Counters struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	AcceptedUpdateCount  uint64                 `protobuf:"varint,1,opt,name=accepted_update_count,json=acceptedUpdateCount,proto3" json:"accepted_update_count,omitempty"`
@@ -3373,7 +3462,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3474,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3487,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -3482,7 +3571,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3583,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3596,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -3600,7 +3689,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3612,7 +3701,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3625,7 +3714,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -3798,7 +3887,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3810,7 +3899,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +3912,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Base) GetEtag() string {
@@ -3877,7 +3966,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3978,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3991,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Entry) GetId() *EntryID {
@@ -3958,7 +4047,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4059,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4072,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EntryID) GetGroup() uint64 {
@@ -4017,7 +4106,7 @@ type FormerEntry struct {
 
 func (x *FormerEntry) Reset() {
 	*x = FormerEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4029,7 +4118,7 @@ func (x *FormerEntry) String() string {
 func (*FormerEntry) ProtoMessage() {}
 
 func (x *FormerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4042,7 +4131,7 @@ func (x *FormerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerEntry.ProtoReflect.Descriptor instead.
 func (*FormerEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FormerEntry) GetModel() []byte {
@@ -4069,7 +4158,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +4170,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4183,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Withdrawal) GetAfter() *EntryID {
@@ -4125,7 +4214,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4226,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4239,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NamedVector) GetName() string {
@@ -4200,7 +4289,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4212,7 +4301,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4225,7 +4314,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -4303,7 +4392,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4404,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4417,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -4439,7 +4528,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4451,7 +4540,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4464,7 +4553,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{46}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -4555,7 +4644,7 @@ var File_internal_cluster_ledger_ledgerpb_ledger_proto protoreflect.FileDescript
 
 const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xa2\t\n" +
+	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xf8\t\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\vcreate_task\x18\x02 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\n" +
@@ -4578,7 +4667,9 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\radd_retention\x18q \x01(\v2\x16.acfl.ledger.RetentionH\x00R\faddRetention\x12C\n" +
 	"\x10delete_retention\x18r \x01(\v2\x16.acfl.ledger.RetentionH\x00R\x0fdeleteRetention\x12&\n" +
 	"\rrecord_backup\x18\x82\x01 \x01(\x03H\x00R\frecordBackup\x12>\n" +
-	"\freplace_task\x18\x83\x01 \x01(\v2\x18.acfl.ledger.ReplaceTaskH\x00R\vreplaceTask\x12\x1f\n" +
+	"\freplace_task\x18\x83\x01 \x01(\v2\x18.acfl.ledger.ReplaceTaskH\x00R\vreplaceTask\x12(\n" +
+	"\x0eupgrade_format\x18\x8c\x01 \x01(\bH\x00R\rupgradeFormat\x12*\n" +
+	"\x0fcomplete_repair\x18\x8d\x01 \x01(\x04H\x00R\x0ecompleteRepair\x12\x1f\n" +
 	"\vtask_number\x18\x0f \x01(\x04R\n" +
 	"taskNumberB\x06\n" +
 	"\x04kindJ\x04\b\x16\x10\x17J\x04\b\x14\x10\x15\"c\n" +
@@ -4841,7 +4932,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x16task_time_milliseconds\x18x \x01(\x04R\x14taskTimeMilliseconds\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb3\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf0\x06\n" +
 	"\aControl\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12\x16\n" +
@@ -4862,7 +4953,11 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10pending_advances\x184 \x03(\v2\x14.acfl.ledger.AdvanceR\x0fpendingAdvances\x12(\n" +
 	"\x10first_held_epoch\x185 \x01(\x04R\x0efirstHeldEpoch\x12#\n" +
 	"\rflushed_epoch\x186 \x01(\x04R\fflushedEpoch\x12J\n" +
-	"!verified_backup_unix_milliseconds\x18\x82\x01 \x01(\x03R\x1everifiedBackupUnixMilliseconds\"\xbd\x03\n" +
+	"!verified_backup_unix_milliseconds\x18\x82\x01 \x01(\x03R\x1everifiedBackupUnixMilliseconds\x12;\n" +
+	"\x0epending_repair\x18\x8c\x01 \x01(\v2\x13.acfl.ledger.RepairR\rpendingRepair\"'\n" +
+	"\x06Repair\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x01 \x01(\x04R\tlastEpoch\"\xbd\x03\n" +
 	"\bCounters\x122\n" +
 	"\x15accepted_update_count\x18\x01 \x01(\x04R\x13acceptedUpdateCount\x120\n" +
 	"\x14applied_update_count\x18\x02 \x01(\x04R\x12appliedUpdateCount\x124\n" +
@@ -4995,7 +5090,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -5033,21 +5128,22 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Client)(nil),           // 33: acfl.ledger.Client
 	(*Erasure)(nil),          // 34: acfl.ledger.Erasure
 	(*Control)(nil),          // 35: acfl.ledger.Control
-	(*Counters)(nil),         // 36: acfl.ledger.Counters
-	(*Catalog)(nil),          // 37: acfl.ledger.Catalog
-	(*Seed)(nil),             // 38: acfl.ledger.Seed
-	(*Base)(nil),             // 39: acfl.ledger.Base
-	(*Entry)(nil),            // 40: acfl.ledger.Entry
-	(*EntryID)(nil),          // 41: acfl.ledger.EntryID
-	(*FormerEntry)(nil),      // 42: acfl.ledger.FormerEntry
-	(*Withdrawal)(nil),       // 43: acfl.ledger.Withdrawal
-	(*NamedVector)(nil),      // 44: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 45: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 46: acfl.ledger.Event
-	(*GroupSample)(nil),      // 47: acfl.ledger.GroupSample
-	nil,                      // 48: acfl.ledger.CreateTask.FirstOmittedEpochsEntry
-	nil,                      // 49: acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
-	nil,                      // 50: acfl.ledger.Retention.FirstOmittedEpochsEntry
+	(*Repair)(nil),           // 36: acfl.ledger.Repair
+	(*Counters)(nil),         // 37: acfl.ledger.Counters
+	(*Catalog)(nil),          // 38: acfl.ledger.Catalog
+	(*Seed)(nil),             // 39: acfl.ledger.Seed
+	(*Base)(nil),             // 40: acfl.ledger.Base
+	(*Entry)(nil),            // 41: acfl.ledger.Entry
+	(*EntryID)(nil),          // 42: acfl.ledger.EntryID
+	(*FormerEntry)(nil),      // 43: acfl.ledger.FormerEntry
+	(*Withdrawal)(nil),       // 44: acfl.ledger.Withdrawal
+	(*NamedVector)(nil),      // 45: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 46: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 47: acfl.ledger.Event
+	(*GroupSample)(nil),      // 48: acfl.ledger.GroupSample
+	nil,                      // 49: acfl.ledger.CreateTask.FirstOmittedEpochsEntry
+	nil,                      // 50: acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
+	nil,                      // 51: acfl.ledger.Retention.FirstOmittedEpochsEntry
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	9,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
@@ -5070,19 +5166,19 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	10, // 17: acfl.ledger.Command.replace_task:type_name -> acfl.ledger.ReplaceTask
 	4,  // 18: acfl.ledger.Migration.tasks:type_name -> acfl.ledger.MigratedTask
 	35, // 19: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
-	37, // 20: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
+	38, // 20: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
 	7,  // 21: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
 	6,  // 22: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
 	11, // 23: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	37, // 24: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	36, // 25: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	46, // 26: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	48, // 27: acfl.ledger.CreateTask.first_omitted_epochs:type_name -> acfl.ledger.CreateTask.FirstOmittedEpochsEntry
-	37, // 28: acfl.ledger.ReplaceTask.catalog:type_name -> acfl.ledger.Catalog
-	46, // 29: acfl.ledger.ReplaceTask.event:type_name -> acfl.ledger.Event
+	38, // 24: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	37, // 25: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	47, // 26: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	49, // 27: acfl.ledger.CreateTask.first_omitted_epochs:type_name -> acfl.ledger.CreateTask.FirstOmittedEpochsEntry
+	38, // 28: acfl.ledger.ReplaceTask.catalog:type_name -> acfl.ledger.Catalog
+	47, // 29: acfl.ledger.ReplaceTask.event:type_name -> acfl.ledger.Event
 	32, // 30: acfl.ledger.ReplaceTask.clients:type_name -> acfl.ledger.ClientEntry
 	12, // 31: acfl.ledger.ReplaceTask.removed_ranges:type_name -> acfl.ledger.IndexRange
-	49, // 32: acfl.ledger.ReplaceTask.first_omitted_epochs:type_name -> acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
+	50, // 32: acfl.ledger.ReplaceTask.first_omitted_epochs:type_name -> acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
 	14, // 33: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
 	13, // 34: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
 	12, // 35: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
@@ -5093,17 +5189,17 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	33, // 40: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
 	18, // 41: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
 	25, // 42: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
-	38, // 43: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	39, // 43: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
 	23, // 44: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	46, // 45: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	47, // 45: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
 	25, // 46: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	47, // 47: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	48, // 47: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
 	0,  // 48: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
 	32, // 49: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	46, // 50: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	47, // 51: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	36, // 52: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
-	50, // 53: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
+	47, // 50: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	48, // 51: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	37, // 52: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
+	51, // 53: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
 	33, // 54: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
 	11, // 55: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
 	21, // 56: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
@@ -5113,26 +5209,27 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	28, // 60: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
 	29, // 61: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
 	30, // 62: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
-	38, // 63: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	45, // 64: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	44, // 65: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	40, // 66: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
-	42, // 67: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
-	43, // 68: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
-	39, // 69: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
-	41, // 70: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
-	40, // 71: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
-	41, // 72: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
-	41, // 73: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
-	38, // 74: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	38, // 75: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	40, // 76: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
-	46, // 77: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	36, // 63: acfl.ledger.Control.pending_repair:type_name -> acfl.ledger.Repair
+	39, // 64: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	46, // 65: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	45, // 66: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	41, // 67: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
+	43, // 68: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
+	44, // 69: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
+	40, // 70: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
+	42, // 71: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
+	41, // 72: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
+	42, // 73: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
+	42, // 74: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
+	39, // 75: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	39, // 76: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	41, // 77: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
+	47, // 78: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -5160,17 +5257,19 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_DeleteRetention)(nil),
 		(*Command_RecordBackup)(nil),
 		(*Command_ReplaceTask)(nil),
+		(*Command_UpgradeFormat)(nil),
+		(*Command_CompleteRepair)(nil),
 	}
 	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

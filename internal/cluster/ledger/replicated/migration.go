@@ -8,7 +8,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
 
-// Migration is the state machine for the state and the log entries that precede ledger.FormatVersion.
+// Migration is the state machine for the state and the log entries that precede ledger.BaseFormatVersion.
 //
 // While it has such state, the node behaves as a replica that has applied no command: its views have
 // no task, and its linearizable reads wait. So no other code meets an earlier format or collects its blobs.
@@ -37,7 +37,7 @@ func (m *stateMachine) loadState(reader kv.Reader) error {
 }
 
 func (m *stateMachine) Apply(store kv.Store, command []byte) (any, error) {
-	if m.GetLedger(ledger.DefaultTaskNumber).GetView().Control.FormatVersion == ledger.FormatVersion {
+	if m.GetLedger(ledger.DefaultTaskNumber).GetView().Control.FormatVersion >= ledger.BaseFormatVersion {
 		return m.Set.Apply(store, command)
 	}
 	result, err := m.migration.Apply(store, command)

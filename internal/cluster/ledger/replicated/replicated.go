@@ -145,8 +145,7 @@ func (l *Ledger) Propose(ctx context.Context, command *ledgerpb.Command) (ledger
 
 // ProposeInMembership is Propose with the condition of consensus.Replica.ProposeInMembership.
 func (l *Ledger) ProposeInMembership(ctx context.Context, command *ledgerpb.Command, membershipIndex uint64) (ledger.Result, error) {
-	command.TaskNumber = l.taskNumber
-	encoded, err := ledger.EncodeCommand(command)
+	encoded, err := l.encodeCommand(ctx, command)
 	if err != nil {
 		return ledger.Result{}, err
 	}
@@ -167,7 +166,7 @@ func (l *Ledger) ProposeInMembership(ctx context.Context, command *ledgerpb.Comm
 // ProposeReport is Propose for report. The block that rejects one copy of the command need not hold for another,
 // so the rejection of a repeated proposal leaves the outcome unknown.
 func (l *Ledger) ProposeReport(ctx context.Context, report *ledgerpb.Report) error {
-	encoded, err := ledger.EncodeCommand(&ledgerpb.Command{TaskNumber: l.taskNumber, Kind: &ledgerpb.Command_Report{Report: report}})
+	encoded, err := l.encodeCommand(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: report}})
 	if err != nil {
 		return err
 	}

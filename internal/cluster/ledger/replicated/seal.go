@@ -21,7 +21,7 @@ func (l *Ledger) GetOpenTime() time.Time { return l.getLatest().sealTime }
 
 // ProposeSeal is Propose for the leader's Seal. Every replica commits its state exactly after it, for the backups of that epoch.
 func (l *Ledger) ProposeSeal(ctx context.Context, seal *ledgerpb.Seal) error {
-	encoded, err := ledger.EncodeCommand(&ledgerpb.Command{TaskNumber: l.taskNumber, Kind: &ledgerpb.Command_Seal{Seal: seal}})
+	encoded, err := l.encodeCommand(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Seal{Seal: seal}})
 	if err != nil {
 		return err
 	}
