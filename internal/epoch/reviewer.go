@@ -52,6 +52,8 @@ type backgroundReviewer struct {
 	intents   []grouping.Intent
 	// reviewedPool is the input of the last review that was started.
 	reviewedPool *grouping.Pool
+	// erasedClients were erased after that input was published.
+	erasedClients []grouping.ClientKey
 }
 
 // queuedSample has a signature that is still encoded, in byteCount bytes.
@@ -71,6 +73,7 @@ func (b *backgroundReviewer) startReview(state *catalog.State, published *sealed
 	if err := b.queueSamples(published, samples); err != nil || b.result != nil || len(b.intents) > 0 {
 		return err
 	}
+	b.erasedClients = nil
 	b.reviewInBackground(state)
 	return nil
 }
@@ -91,12 +94,10 @@ func (b *backgroundReviewer) reviewInBackground(state *catalog.State) {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.queueMutex.Lock()
-		queued, erasures := b.queuedSamples, b.queuedErasures
-		b.queuedSamples, b.queuedErasures = nil, nil
+		b.forgetErasedClients()
+		queued := b.queuedSamples
+		b.queuedSamples = nil
 		b.queueMutex.Unlock()
-		for _, client := range erasures {
-			b.reviewer.Forget(client)
-		}
 		for _, sample := range queued {
 			b.reviewer.Observe([]review.Sample{{Update: sample.update, Signature: sample.signature.Decode()}}, state.GetTaskTime())
 		}
@@ -141,6 +142,7 @@ func (b *backgroundReviewer) queueSamples(published *sealedEpoch, samples []*epo
 }
 
 func (b *backgroundReviewer) queueErasures(clients []grouping.ClientKey) {
+	b.erasedClients = append(b.erasedClients, clients...)
 	b.queueMutex.Lock()
 	defer b.queueMutex.Unlock()
 	b.queuedErasures = append(b.queuedErasures, clients...)
@@ -149,24 +151,36 @@ func (b *backgroundReviewer) queueErasures(clients []grouping.ClientKey) {
 	})
 }
 
+// forgetErasedClients needs both mutexes.
+func (b *backgroundReviewer) forgetErasedClients() {
+	for _, client := range b.queuedErasures {
+		b.reviewer.Forget(client)
+	}
+	b.queuedErasures = nil
+}
+
 // collectIntents returns the intents of the last review, or none if it is still running.
+// It drops those that would store the signature of a client that was erased since.
 func (b *backgroundReviewer) collectIntents(ctx context.Context) []grouping.Intent {
-	if b.result == nil {
-		return b.intents
+	if b.result != nil {
+		// The floor lets a finished review win over an expired timer.
+		timeout := max(time.Until(b.startTime.Add(reviewWaitDuration)), time.Millisecond)
+		select {
+		case b.intents = <-b.result:
+			b.result = nil
+		case <-time.After(timeout):
+		case <-ctx.Done():
+		}
 	}
-	// The floor lets a finished review win over an expired timer.
-	timeout := max(time.Until(b.startTime.Add(reviewWaitDuration)), time.Millisecond)
-	select {
-	case b.intents = <-b.result:
-		b.result = nil
-	case <-time.After(timeout):
-	case <-ctx.Done():
-	}
+	b.intents = slices.DeleteFunc(b.intents, func(intent grouping.Intent) bool { return intent.HasClient(b.erasedClients) })
 	return b.intents
 }
 
 func (b *backgroundReviewer) forceSplit(pool *grouping.Pool, group uint64) (grouping.Intent, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.queueMutex.Lock()
+	b.forgetErasedClients()
+	b.queueMutex.Unlock()
 	return b.reviewer.ForceSplit(pool, group)
 }

@@ -145,8 +145,8 @@ func TestParallelDeltasAfterRepeatedErasuresDoNotDominateRelease(t *testing.T) {
 			g.addRandomRounds(random, contributions, 3, 1)
 			for _, client := range erasedClients {
 				if g.vectors[SlotSketches] != nil {
-					begin, end := g.state.Buffer.EraseSketch(client, g.Geometry.Length)
-					clear(g.vectors[SlotSketches][begin:end])
+					require.True(t, g.state.Buffer.HasSlot(client), "client %d has no slot", client)
+					g.vectors[SlotSketches] = g.state.Buffer.EraseSketches(g.Geometry.Length)
 				}
 				g.addRandomRounds(random, contributions, 3, 1)
 			}

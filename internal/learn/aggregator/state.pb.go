@@ -378,7 +378,7 @@ type Buffer struct {
 	SketchedUpdateCount uint64 `protobuf:"varint,10,opt,name=sketched_update_count,json=sketchedUpdateCount,proto3" json:"sketched_update_count,omitempty"`
 	// The time for which the group has had updates while the buffer lacked clients.
 	WaitedSeconds float64 `protobuf:"fixed64,11,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
-	// Set only in a migrated buffer, if its SlotSums are an estimate.
+	// Set if SlotSums is an estimate, after a migration or an erasure.
 	HasEstimatedSlots bool `protobuf:"varint,20,opt,name=has_estimated_slots,json=hasEstimatedSlots,proto3" json:"has_estimated_slots,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

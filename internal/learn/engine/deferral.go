@@ -38,7 +38,7 @@ func (e *Epoch) BufferSeed(ctx context.Context, id uint64, sums Sums, resetsLear
 
 // saturateRowSums replaces each non-finite value in the buffer's new sums of squared norms with the largest finite one.
 func (g *Group) saturateRowSums() {
-	for _, name := range []string{aggregator.SquareSums, aggregator.SlotSums, aggregator.ParallelSums} {
+	for _, name := range aggregator.RowSumNames {
 		values, _ := g.Vectors[name].(Values)
 		for index, value := range values {
 			if !(math.Abs(float64(value)) <= math.MaxFloat32) {

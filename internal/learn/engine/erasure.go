@@ -2,9 +2,11 @@ package engine
 
 import (
 	"context"
+	"slices"
 
 	"github.com/acfl/acfl/internal/learn/aggregator"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // EraseClient removes the keys of clients from every seed, group and checkpoint, with each centroid and mean loss that is one's own.
@@ -12,7 +14,7 @@ func (e *Editor) EraseClient(clients ...grouping.ClientKey) {
 	if len(clients) == 0 {
 		return
 	}
-	e.eraseSketches(clients)
+	e.eraseFromBuffers(clients)
 	e.replacePool(e.state.Pool.EraseClient(clients...))
 	for id, group := range e.state.Groups {
 		group = group.clone()
@@ -27,34 +29,47 @@ func (e *Editor) EraseClient(clients ...grouping.ClientKey) {
 	}
 }
 
-// eraseSketches sets the sketch of each of clients to zero. It finds them by their keys, so it precedes the removal of those.
-func (e *Editor) eraseSketches(clients []grouping.ClientKey) {
+// eraseFromBuffers leaves the buffers that can hold one of clients nothing but their sum, norms, and values that follow from those.
+// It finds the clients by their keys, so it precedes the removal of those.
+func (e *Editor) eraseFromBuffers(clients []grouping.ClientKey) {
+	geometry := e.state.Layout.Geometry
 	for id, former := range e.state.Groups {
-		if former.Vectors[aggregator.SlotSketches] == nil {
+		buffer := e.state.Pool.GetSeed(id).GetState().Aggregator.Buffer
+		hasSlot := slices.ContainsFunc(clients, func(client grouping.ClientKey) bool { return buffer.HasSlot(client.GetContributorID()) })
+		if !hasSlot && !buffer.HasAnonymousSlot() {
 			continue
 		}
 		group := former.clone()
 		e.state.Groups[id] = group
 		e.editSeed(id, func(state *grouping.SeedState) {
-			for _, client := range clients {
-				if begin, end := state.Aggregator.Buffer.EraseSketch(client.GetContributorID(), e.state.Layout.Geometry.Length); begin < end {
-					group.Vectors[aggregator.SlotSketches] = clearedVector{group.Vectors[aggregator.SlotSketches], begin, end}
-				}
+			state.Aggregator.Buffer.HasEstimatedSlots = true
+			// An anonymous slot has no sketch.
+			if hasSlot && group.Vectors[aggregator.SlotSketches] != nil {
+				group.Vectors[aggregator.SlotSketches] = Values(state.Aggregator.Buffer.EraseSketches(geometry.Length))
 			}
 		})
+		for _, name := range aggregator.RowSumNames {
+			if rowSums := group.Vectors[name]; rowSums != nil {
+				group.Vectors[name] = spreadVector{geometry, rowSums, group.Vectors[aggregator.DeltaSum]}
+			}
+		}
 	}
 }
 
-// clearedVector is source with zeros from begin to end. A driver reads it when it stores the buffer, so an erasure itself cannot fail.
-type clearedVector struct {
-	source     Vector
-	begin, end int
+// spreadVector is the result of aggregator.SpreadRowSums. A driver reads it when it stores the buffer, so an erasure itself cannot fail.
+type spreadVector struct {
+	geometry          *tensor.Geometry
+	rowSums, deltaSum Vector
 }
 
-func (v clearedVector) ReadValues(ctx context.Context) ([]float32, error) {
-	values, err := v.source.ReadValues(ctx)
-	clear(values[min(v.begin, len(values)):min(v.end, len(values))])
-	return values, err
+func (v spreadVector) ReadValues(ctx context.Context) ([]float32, error) {
+	reader := vectorReader{ctx: ctx}
+	rowSums, deltaSum := reader.readVector(v.rowSums), reader.readVector(v.deltaSum)
+	if reader.err != nil {
+		return nil, reader.err
+	}
+	aggregator.SpreadRowSums(v.geometry, rowSums, deltaSum)
+	return rowSums, nil
 }
 
 func (g *Group) eraseFromCheckpoints(clients []grouping.ClientKey, signatureSize int) {

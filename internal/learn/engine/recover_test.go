@@ -11,8 +11,8 @@ import (
 
 // identifyValues returns the address that all references to one stored vector share, as they share a digest on a node.
 func identifyValues(vector Vector) *float32 {
-	if cleared, isCleared := vector.(clearedVector); isCleared {
-		return identifyValues(cleared.source)
+	if spread, isSpread := vector.(spreadVector); isSpread {
+		return identifyValues(spread.rowSums)
 	}
 	if values, _ := vector.(Values); len(values) > 0 {
 		return &values[0]

@@ -50,9 +50,7 @@ func (s *Seed) HasSharedCentroid() bool { return s.state.CentroidMass > 0 && !s.
 // EraseCentroidClients removes the references to clients from the centroid, and resets it if it is personal and has one of them.
 // It modifies the seed, which must not be in a pool, and leaves Centroid to the caller if isCentroidErased is set.
 func (s *Seed) EraseCentroidClients(clients []ClientKey) (isChanged, isCentroidErased bool) {
-	kept := slices.DeleteFunc(slices.Clone(s.state.CentroidClients), func(listed *ClientShare) bool {
-		return slices.ContainsFunc(clients, func(client ClientKey) bool { return client.GetContributorID() == listed.Client })
-	})
+	kept := slices.DeleteFunc(slices.Clone(s.state.CentroidClients), func(listed *ClientShare) bool { return listed.isOneOf(clients) })
 	isChanged = len(kept) < len(s.state.CentroidClients)
 	isCentroidErased = isChanged && s.HasPersonalCentroid()
 	if s.state.CentroidClients = kept; isCentroidErased {

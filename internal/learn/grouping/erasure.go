@@ -1,5 +1,7 @@
 package grouping
 
+import "slices"
+
 // NewRandomCentroid returns the centroid of the seed id while it has won no signature.
 func NewRandomCentroid(id uint64, signatureSize int) []float32 {
 	return newRandomSeed(id, signatureSize, 0, 0).Centroid
@@ -12,6 +14,7 @@ func (p *Pool) EraseClient(clients ...ClientKey) *Pool {
 		next := seed.Clone()
 		if _, isCentroidErased := next.EraseCentroidClients(clients); isCentroidErased {
 			next.Centroid = NewRandomCentroid(seed.ID, len(seed.GetCentroid()))
+			next.state.Revision++ // An earlier review's boundaries of this group derive from the same few signatures.
 		}
 		for _, client := range clients {
 			next.state.eraseLossRows(func(row *ClientValue) bool { return row.Client == client.GetContributorID() })
@@ -24,4 +27,15 @@ func (p *Pool) EraseClient(clients ...ClientKey) *Pool {
 		seeds[index] = next
 	}
 	return NewPool(p.config, seeds)
+}
+
+// HasClient reports whether a centroid of the intent was computed from the signature of one of clients.
+func (i Intent) HasClient(clients []ClientKey) bool {
+	return slices.ContainsFunc([]*Estimate{i.Estimate, i.ChildEstimate}, func(estimate *Estimate) bool {
+		return estimate != nil && slices.ContainsFunc(estimate.Clients, func(listed *ClientShare) bool { return listed.isOneOf(clients) })
+	})
+}
+
+func (s *ClientShare) isOneOf(clients []ClientKey) bool {
+	return slices.ContainsFunc(clients, func(client ClientKey) bool { return client.GetContributorID() == s.Client })
 }

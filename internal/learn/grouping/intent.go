@@ -284,7 +284,7 @@ func (p *Pool) setEstimate(seed *Seed, estimate *Estimate) error {
 	mass := clampStatistic(estimate.Mass, 1)
 	seed.setCentroid(estimate.Centroid)
 	seed.state.CentroidMass, seed.state.CentroidClients = min(mass, p.config.CentroidMemory), nil
-	// A client can be erased between a review and its intent, so only a personal estimate names any.
+	// Only the erasure of a personal centroid needs its clients.
 	if clients := p.config.mixClients(nil, estimate.Clients, 1); isPersonal(clients) {
 		seed.state.CentroidClients = clients
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-func TestErasureRemovesOnlyItsClientsSketchFromBackups(t *testing.T) {
+func TestErasureRemovesSketchesOfItsBufferFromBackups(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"grouping":{"min_release_clients":5}}`)})
 		var group uint64
@@ -26,8 +26,8 @@ func TestErasureRemovesOnlyItsClientsSketchFromBackups(t *testing.T) {
 		before := readSketches()
 		require.True(c, c.isInBackup(tensor.AliasFloats(before)), "a backup lacks the sketches of the buffered updates")
 		require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, "client1"))
-		expected, length := slices.Clone(before), len(before)/3
-		clear(expected[length : 2*length])
+		// The buffered sum minus the other clients' sketches would give that of the erased client.
+		expected := make([]float32, len(before))
 		require.True(c, slices.Equal(readSketches(), expected), "the sketches are %v, expected %v", readSketches(), expected)
 		require.True(c, !c.isInBackup(tensor.AliasFloats(before)), "a backup has the sketch of the erased client")
 	})
