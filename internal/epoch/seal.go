@@ -86,10 +86,9 @@ func (d *driver) getMinEpochDuration() time.Duration {
 func (d *driver) buildSeal(ctx context.Context, view *ledger.View, countedTime time.Time) (*ledgerpb.Seal, error) {
 	seal := &ledgerpb.Seal{Epoch: view.GetOpenEpoch(), ElapsedMilliseconds: uint64(countedTime.Sub(d.countedTime).Milliseconds())}
 	limitElapsed := func(milliseconds uint64) uint64 { return milliseconds }
-	state := d.Catalog.GetLoaded()
+	state, err := d.loadBaseState(ctx, view, listDiscards(view))
 	if view.IsPrivate() {
-		var err error
-		if state, err = d.loadBaseState(ctx, view, listDiscards(view)); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		if limitElapsed = state.LimitElapsedMilliseconds; !countedTime.Equal(d.countedTime) {
@@ -105,8 +104,13 @@ func (d *driver) buildSeal(ctx context.Context, view *ledger.View, countedTime t
 		}
 	}
 	seal.ElapsedMilliseconds = limitElapsed(seal.ElapsedMilliseconds)
-	// A catalog with a lost blob cannot be loaded until a discard, which needs a sealed epoch.
-	if state != nil {
+	switch {
+	case view.IsPrivate():
+		// It holds no update. The epoch that applies an update sets its weight, and the scheduler reads exact counts.
+	case err != nil:
+		// A catalog with a lost blob cannot be loaded until a discard, which needs a sealed epoch. The step limit is unknown.
+		seal.HeldGroups = listGroups(view)
+	default:
 		seal.HeldGroups = d.listHeldGroups(view, state, seal)
 	}
 	return seal, nil

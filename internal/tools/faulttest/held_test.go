@@ -10,7 +10,7 @@ import (
 
 func TestScheduleWithHeldUpdates(t *testing.T) { runHoldingSchedules(t, 0) }
 
-func TestPrivateScheduleWithHeldUpdates(t *testing.T) { runHoldingSchedules(t, 10) }
+func TestPrivateScheduleWithCostlyStepsHoldsNoUpdate(t *testing.T) { runHoldingSchedules(t, 10) }
 
 // runHoldingSchedules gives each step the cost of a large model, so that an epoch steps about one group and holds the others.
 func runHoldingSchedules(t *testing.T, privacyWindowSeconds uint64) {
@@ -21,6 +21,10 @@ func runHoldingSchedules(t *testing.T, privacyWindowSeconds uint64) {
 		c := startCluster(t, nodeCount, options, func(c *cluster) { c.stepBytes = 16 << 20 })
 		c.injector.InjectFaults(c.listFaults())
 		report := c.checkHistory(t)
+		if privacyWindowSeconds > 0 {
+			require.True(t, report.MaxHeldEpochCount == 0, "a private task held updates for %d epochs", report.MaxHeldEpochCount)
+			return
+		}
 		// A payload that is held for that long has outlived the fence of its stamp.
 		require.True(t, report.MaxHeldEpochCount > 2, "updates were held for at most %d epochs", report.MaxHeldEpochCount)
 	})
