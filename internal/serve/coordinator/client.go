@@ -98,6 +98,22 @@ func (c *Coordinator) checkLocalBlock(clientID string) error {
 	return c.checkBlock(clientID, client)
 }
 
+// checkUploadBlock refuses a new update of a blocked client. It confirms a refusal by a linearizable read.
+func (c *Coordinator) checkUploadBlock(ctx context.Context, clientID string, sequence uint64) error {
+	if c.checkLocalBlock(clientID) == nil {
+		return nil
+	}
+	view, err := c.readTaskView(ctx)
+	if err != nil {
+		return err
+	}
+	client, err := view.ReadClient(c.Ledger.Replica, computeClientKey(clientID))
+	if err != nil || sequence <= client.Sequence {
+		return err
+	}
+	return c.checkBlock(clientID, client)
+}
+
 // checkBlock refuses a blocked client. Only the default task records a block from before this task was created or restored.
 func (c *Coordinator) checkBlock(clientID string, client *ledgerpb.Client) (err error) {
 	if !client.Blocked && c.TaskName != api.DefaultTaskName {

@@ -21,10 +21,10 @@ func (s SpoolCluster) GetVoters() []uint64 { return s.Ledger.GetView().Control.V
 // GetOpenEpoch implements spool.Cluster.
 func (s SpoolCluster) GetOpenEpoch() uint64 { return s.Ledger.GetView().GetOpenEpoch() }
 
-// GetErasedEpoch implements spool.Cluster.
-func (s SpoolCluster) GetErasedEpoch(clientID string) (uint64, error) {
+// GetClient implements spool.Cluster.
+func (s SpoolCluster) GetClient(clientID string) (spool.Client, error) {
 	client, err := s.Ledger.GetView().ReadClient(s.Ledger.Replica, computeClientKey(clientID))
-	return client.GetErasedEpoch(), err
+	return spool.Client{Sequence: client.GetSequence(), ErasedEpoch: client.GetErasedEpoch()}, err
 }
 
 // GetSpareBytes implements spool.Cluster.

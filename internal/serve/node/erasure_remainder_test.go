@@ -5,8 +5,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
@@ -47,5 +49,19 @@ func TestErasureRemovesLossesOfOnlyClient(t *testing.T) {
 		require.True(c, c.isInBackup(loss), "a backup before the erasure lacks the row with the served loss")
 		require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, "alice"))
 		require.True(c, !c.isInBackup(loss), "a backup after the erasure contains the served loss")
+	})
+}
+
+// The centroid shares its segment file with the data of other groups, which stays live.
+func TestErasedSignatureLeavesTheBlobFilesWithinAMinute(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		_, signature := c.uploadDistinctSignature()
+		require.True(c, c.isInBackup(signature), "no centroid is the signature before the erasure")
+		require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, "alice"))
+		for range ledger.RetainedVersionCount {
+			c.flushEpoch(1)
+		}
+		time.Sleep(45 * time.Second)
+		c.expectAbsentFromFiles(blobDirectory, signature)
 	})
 }

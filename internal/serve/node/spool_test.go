@@ -11,7 +11,7 @@ func TestErasureDeletesPartialUploadsOnEveryNode(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		for nodeID, options := range c.options {
 			body := c.getCoordinator(nodeID).Spool.NewBody("alice", 100)
-			body.SetName("name")
+			body.SetName("name", 1)
 			require.Value(body.Write([]byte("partial body")))
 			body.Close(true)
 			require.True(c, len(require.Value(options.FS.List(options.getPath(spoolDirectory)))) == 1, "expected one file")
@@ -26,5 +26,41 @@ func TestErasureDeletesPartialUploadsOnEveryNode(t *testing.T) {
 		c.network.Heal()
 		time.Sleep(30 * time.Second)
 		c.expectAbsentFromFiles(spoolDirectory, []byte("partial body"))
+	})
+}
+
+func TestBlockedClientIsRefusedBeforeItsBodyIsRead(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.contributeUpdate(1, 0, 0)
+		c.network.Isolate("host3")
+		time.Sleep(startupDuration)
+		require.NoError(c, c.getCoordinator(1).SetClientBlocked(c.ctx, "client0", true))
+		c.network.Heal()
+		time.Sleep(startupDuration)
+		for nodeID := range c.options {
+			_, err := c.getCoordinator(nodeID).AdmitUpload(c.ctx, "client0", 2)
+			require.ErrorContains(c, err, "blocked")
+			// A resend gets its receipt.
+			require.Value(c.getCoordinator(nodeID).AdmitUpload(c.ctx, "client0", 1))
+		}
+		require.NoError(c, c.getCoordinator(1).SetClientBlocked(c.ctx, "client0", false))
+		for nodeID := range c.options {
+			require.Value(c.getCoordinator(nodeID).AdmitUpload(c.ctx, "client0", 2))
+		}
+	})
+}
+
+func TestReceiptFromAnotherNodeEndsPartialUpload(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		for nodeID, sequence := range map[uint64]uint64{2: 1, 3: 2} {
+			body := c.getCoordinator(nodeID).Spool.NewBody("client0", 100)
+			body.SetName("name", sequence)
+			require.Value(body.Write([]byte("partial body")))
+			body.Close(true)
+		}
+		c.contributeUpdate(1, 0, 0)
+		time.Sleep(15 * time.Second)
+		require.True(c, c.getCoordinator(2).Spool.GetFileBytes() == 0, "node 2 holds a part of an accepted update")
+		require.True(c, c.getCoordinator(3).Spool.GetFileBytes() > 0, "node 3 has deleted the part of the next update")
 	})
 }

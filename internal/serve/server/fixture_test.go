@@ -123,10 +123,10 @@ func newFakeTaskSet(coordinator Coordinator, limits config.Limits) fakeTaskSet {
 
 type oneNodeCluster struct{}
 
-func (oneNodeCluster) GetVoters() []uint64                   { return []uint64{1} }
-func (oneNodeCluster) GetOpenEpoch() uint64                  { return 1 }
-func (oneNodeCluster) GetErasedEpoch(string) (uint64, error) { return 0, nil }
-func (oneNodeCluster) GetSpareBytes() int64                  { return 1 << 40 }
+func (oneNodeCluster) GetVoters() []uint64                    { return []uint64{1} }
+func (oneNodeCluster) GetOpenEpoch() uint64                   { return 1 }
+func (oneNodeCluster) GetClient(string) (spool.Client, error) { return spool.Client{}, nil }
+func (oneNodeCluster) GetSpareBytes() int64                   { return 1 << 40 }
 
 type coordinatorWithSpool struct {
 	Coordinator

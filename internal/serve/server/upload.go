@@ -82,7 +82,7 @@ func (s *Server) uploadUpdate(e *exchange) (err error) {
 		}
 	}
 	if u.digest != "" {
-		body.SetName(u.getName())
+		body.SetName(u.getName(), u.Sequence)
 	}
 	if u.Body, err = e.receiveBody(body, maxBytes-u.offset); err != nil {
 		return err

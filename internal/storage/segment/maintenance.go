@@ -17,6 +17,8 @@ const (
 	// CompactionDelay is how long garbage waits for the rest of its segment to be
 	// collected. Under steady load that happens first, and nothing is copied.
 	CompactionDelay = 8 * time.Second
+	// maxGarbageAge also bounds garbage within Options.MaxGarbageFraction, which can be the data of an erased client.
+	maxGarbageAge = 30 * time.Second
 	// maxSpareAge leaves the writer half of CompactionDelay to overwrite a spare.
 	maxSpareAge = CompactionDelay / 2
 
@@ -59,6 +61,7 @@ func (s *Store) selectReclaimable() []*segment {
 		case g.liveBytes == 0 && g.isSealed:
 			empty = append(empty, g)
 		case hasExcessGarbage && (isShort || time.Since(g.garbageTime) >= CompactionDelay),
+			g.garbageBytes > 0 && time.Since(g.garbageTime) >= maxGarbageAge,
 			!g.staleTime.IsZero() && time.Since(g.staleTime) >= CompactionDelay:
 			sparse = append(sparse, g)
 		default:

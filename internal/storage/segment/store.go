@@ -63,7 +63,7 @@ type Options struct {
 	Directory string
 	// SegmentBytes is the size at which a segment is sealed. Zero means 32 MiB.
 	SegmentBytes int64
-	// MaxGarbageFraction of a segment may stay on disk indefinitely. With zero,
+	// MaxGarbageFraction of a segment may stay on disk for maxGarbageAge. With zero,
 	// every collected record is erased soon after CompactionDelay.
 	MaxGarbageFraction float64
 	// GetReservedBytes returns the free space that puts leave on the file system, if the store then has recordCount records.

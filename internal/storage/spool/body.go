@@ -30,6 +30,7 @@ type Body struct {
 
 	// The spool's mutex guards these.
 	name      string
+	sequence  uint64
 	isClosed  bool
 	element   *list.Element
 	fileBytes int64
@@ -60,12 +61,13 @@ func (s *Spool) NewBody(clientID string, expectedLength int64) *Body {
 }
 
 // SetName makes b the resumable body of its client on this node. name must identify all bytes of the complete body.
-func (b *Body) SetName(name string) {
+// It is kept only until the update with that sequence number, or a later one, is accepted.
+func (b *Body) SetName(name string, sequence uint64) {
 	s := b.spool
 	s.mutex.Lock()
 	previous := s.namedBodies[b.clientID]
 	if _, isPresent := s.bodies[b]; isPresent {
-		b.name, s.namedBodies[b.clientID] = name, b
+		b.name, b.sequence, s.namedBodies[b.clientID] = name, sequence, b
 	}
 	// A request in progress keeps its body until Close.
 	isUnused := previous != nil && previous.isClosed

@@ -41,11 +41,13 @@ const (
 type Cluster interface {
 	GetVoters() []uint64
 	GetOpenEpoch() uint64
-	// GetErasedEpoch returns the epoch of the client's last erasure, or 0.
-	GetErasedEpoch(clientID string) (uint64, error)
+	GetClient(clientID string) (Client, error)
 	// GetSpareBytes returns the free disk space beyond the reserve, which can be negative.
 	GetSpareBytes() int64
 }
+
+// Client has the sequence number of a client's last accepted update and the epoch of its last erasure, or zeros.
+type Client struct{ Sequence, ErasedEpoch uint64 }
 
 // Options configure a Spool.
 type Options struct {
@@ -115,7 +117,7 @@ func (s *Spool) GetFileBytes() int64 {
 	return s.fileBytes
 }
 
-// Run follows the free space, and deletes expired bodies and those of erased clients. When ctx ends it deletes all.
+// Run follows the free space, and deletes obsolete bodies. When ctx ends it deletes all.
 func (s *Spool) Run(ctx context.Context) {
 	for sweepTime := time.Now(); syncutil.Sleep(ctx, limitInterval); {
 		s.updateLimit()
@@ -202,11 +204,12 @@ func (s *Spool) discardBodies(isSelected func(*Body) bool) {
 	}
 }
 
-// isObsolete reports whether body has expired, or may precede an erasure of its client.
+// isObsolete reports whether body has expired, is no longer needed for a receipt, or may precede an erasure of its client.
 func (s *Spool) isObsolete(body *Body) bool {
-	erasedEpoch, err := s.Cluster.GetErasedEpoch(body.clientID)
+	client, err := s.Cluster.GetClient(body.clientID)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isExpired := body.element != nil && time.Since(body.writeTime) > lifetime
-	return isExpired || err != nil || erasedEpoch != 0 && body.epoch <= erasedEpoch
+	isAccepted := body.isClosed && body.name != "" && body.sequence <= client.Sequence
+	return isExpired || isAccepted || err != nil || client.ErasedEpoch != 0 && body.epoch <= client.ErasedEpoch
 }

@@ -35,11 +35,11 @@ func (*testCluster) GetVoters() []uint64    { return []uint64{1, 2, 3} }
 func (*testCluster) GetOpenEpoch() uint64   { return 5 }
 func (c *testCluster) GetSpareBytes() int64 { return c.spareBytes.Load() }
 
-func (c *testCluster) GetErasedEpoch(clientID string) (uint64, error) {
+func (c *testCluster) GetClient(clientID string) (Client, error) {
 	if clientID == "erased" {
-		return c.erasedEpoch.Load(), nil
+		return Client{ErasedEpoch: c.erasedEpoch.Load()}, nil
 	}
-	return 0, nil
+	return Client{}, nil
 }
 
 // runCluster also checks that the spools hold nothing after their end.
@@ -85,7 +85,7 @@ func countStoredBytes(s *Spool) (byteCount int64) {
 
 func storePartialBody(s *Spool, clientID string) {
 	body := s.NewBody(clientID, 2*testBodyBytes)
-	body.SetName(testName)
+	body.SetName(testName, 1)
 	require.Value(body.Write(make([]byte, testBodyBytes)))
 	body.Close(true)
 }
@@ -107,7 +107,7 @@ func sendAttempt(
 			return nil, err
 		}
 	}
-	body.SetName(testName)
+	body.SetName(testName, 1)
 	for remainder := content[prefix.Length:]; len(remainder) > 0; {
 		if random.IntN(8) == 0 {
 			return nil, errors.New("interrupted")
