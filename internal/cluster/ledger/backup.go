@@ -17,7 +17,7 @@ import (
 //
 //   - The catalog has every update that was accepted before the retention record.
 //   - Each client's record is that of its last update in the catalog. So a restored task accepts the resend of an omitted update,
-//     and of no other.
+//     and of no other. The exception is an update whose client was erased afterwards: that record is not reverted.
 //
 // See journal/backup-without-backlog.md.
 
@@ -113,7 +113,7 @@ func (v *View) ScanBackup(
 // revertClient returns previous with what has changed since the update that turned it into client.
 func revertClient(client, previous *ledgerpb.Client, counters *Counters) *ledgerpb.Client {
 	previous.Blocked, previous.UnblockCount = client.Blocked, client.UnblockCount
-	previous.BlockChangeUnixMilliseconds = client.BlockChangeUnixMilliseconds
+	previous.BlockChangeUnixMilliseconds, previous.ErasedEpoch = client.BlockChangeUnixMilliseconds, client.ErasedEpoch
 	previous.HasReported = previous.HasReported || client.HasReported
 	counters.Activity.RemoveClient(client.Index)
 	counters.Activity.AddClient(previous.Index)

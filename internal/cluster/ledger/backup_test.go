@@ -94,8 +94,10 @@ func (m *backupModel) checkBackup(t *rapid.T, retention *ledgerpb.Retention) {
 		require.True(t, update.isPublished || index >= m.minCounts[retention.Id], "the backup lacks %v, which precedes it", update.receipt)
 		isListed := update.receipt.Epoch < cmp.Or(state.FirstOmittedEpochs[update.receipt.Group], state.Catalog.Version+1)
 		require.True(t, isListed == update.isPublished, "the epochs %v misstate update %v", state.FirstOmittedEpochs, update.receipt)
-		if update.isPublished {
+		if update.isPublished || update.receipt.Index <= m.sealedErasedCounts[string(update.Client)] {
 			lastReceipts[string(update.Client)] = update.receipt
+		}
+		if update.isPublished {
 			publishedCount++
 		}
 	}
@@ -107,9 +109,9 @@ func (m *backupModel) checkBackup(t *rapid.T, retention *ledgerpb.Retention) {
 		record, sealed := cmp.Or(records[client], &ledgerpb.Client{}), require.Value(m.GetView().ReadClient(m.atSeal, []byte(client)))
 		last := cmp.Or(proto.CloneOf(lastReceipts[client]), &ledgerpb.Client{})
 		if last.Index <= m.sealedErasedCounts[client] {
-			last = &ledgerpb.Client{Sequence: last.Sequence, BodyDigest: last.BodyDigest, ErasedEpoch: sealed.ErasedEpoch}
+			last = &ledgerpb.Client{Sequence: last.Sequence, BodyDigest: last.BodyDigest}
 		}
-		last.Blocked, last.UnblockCount = sealed.Blocked, sealed.UnblockCount
+		last.Blocked, last.UnblockCount, last.ErasedEpoch = sealed.Blocked, sealed.UnblockCount, sealed.ErasedEpoch
 		require.True(t, proto.Equal(record, last), "client %s has the record %v, expected %v", client, record, last)
 		if record.Index != 0 {
 			expected.Clients++

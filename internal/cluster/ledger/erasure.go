@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
@@ -12,7 +14,7 @@ const maxPendingErasures = 1024
 
 // eraseClient returns the record that replaces client, and schedules the removal of its data from the groups.
 //
-// The client's last update can be in the open epoch. So the Publish of that epoch is the one that must omit the client,
+// The client's last update can be in the open epoch. So the Publish of that epoch, unless it holds the update, must omit the client,
 // and Client.ErasedEpoch tells every node, however late it catches up, which of its stored signatures precede the erasure.
 func (l *Ledger) eraseClient(store kv.Store, key []byte, client *ledgerpb.Client) (*ledgerpb.Client, error) {
 	erased := &ledgerpb.Client{
@@ -39,6 +41,41 @@ func (l *Ledger) eraseClient(store kv.Store, key []byte, client *ledgerpb.Client
 		writeRecord(store, countersKey, l.view.Counters.Encode())
 	}
 	return erased, l.erasePersonalSamples(store)
+}
+
+// postponeErasures follows a Seal. It moves each erasure whose client has a held update into the open epoch.
+// So the leader's limit on the steps of an epoch holds for any number of erasures. Format 5 holds no such update.
+func (l *Ledger) postponeErasures(store kv.Store) error {
+	if len(l.view.Control.PendingErasures) == 0 {
+		return nil
+	}
+	isErased, isPostponed, openEpoch := l.view.ListErasedClients(), map[string]bool{}, l.view.GetOpenEpoch()
+	l.view.VisitUnsealedUpdates(func(_ *ledgerpb.UpdateBatch, update *ledgerpb.Update, _ uint64) {
+		if isErased[string(update.Client)] {
+			isPostponed[string(update.Client)] = true
+		}
+	})
+	if len(isPostponed) == 0 {
+		return nil
+	}
+	l.updateControl(store, func(control *ledgerpb.Control) {
+		for _, erasure := range control.PendingErasures {
+			if isPostponed[string(erasure.Client)] {
+				erasure.Epoch = openEpoch
+			}
+		}
+		slices.SortStableFunc(control.PendingErasures, func(left, right *ledgerpb.Erasure) int { return cmp.Compare(left.Epoch, right.Epoch) })
+	})
+	for _, key := range slices.Sorted(maps.Keys(isPostponed)) {
+		client, err := l.view.ReadClient(store, []byte(key))
+		if err != nil {
+			return err
+		}
+		client.ErasedEpoch = openEpoch
+		writeClient(store, l.view.getNamespace(), []byte(key), client)
+		l.clientWrites.recordWrite([]byte(key), l.view.Counters.Accepted+1)
+	}
+	return nil
 }
 
 // erasePersonalSamples carries out Task.MaxPersonalSampleVersion.

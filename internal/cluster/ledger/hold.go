@@ -13,7 +13,7 @@ import (
 // accepted and unpublished, and their payloads live, until a later Seal takes all of them at once.
 // The leader chooses the groups (epoch/schedule.go). The rules that correctness depends on are here:
 //
-//   - An erasure's epoch applies every earlier update of its client.
+//   - An erasure's epoch applies every earlier update of its client. The erasure waits for that, or in format 5 overrides the Seal.
 //   - A private task holds no update beyond the end of its window, an exclusive operation or a backup.
 
 // CountUnpublishedUpdates returns the number of accepted updates that are neither applied nor discarded.
@@ -93,7 +93,7 @@ func (v *View) selectHeldGroups(seal *ledgerpb.Seal) []uint64 {
 	isErased, canHold := v.ListErasedClients(), map[uint64]bool{}
 	v.VisitUnsealedUpdates(func(_ *ledgerpb.UpdateBatch, update *ledgerpb.Update, group uint64) {
 		if previous, isKnown := canHold[group]; previous || !isKnown {
-			canHold[group] = !isErased[string(update.Client)]
+			canHold[group] = v.HasFormat6() || !isErased[string(update.Client)]
 		}
 	})
 	return slices.DeleteFunc(slices.Sorted(slices.Values(seal.HeldGroups)), func(group uint64) bool { return !canHold[group] })

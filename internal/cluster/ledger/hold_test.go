@@ -45,19 +45,24 @@ func (m holdModel) sealEpoch(t *rapid.T) {
 		require.True(t, isUnpublished && !isSealed[string(update.Attempt)], "update %s is sealed twice", update.Attempt)
 		isSealed[string(update.Attempt)] = true
 	}
-	hasErasure := map[uint64]bool{}
-	for _, update := range m.unpublished {
+	hasErasure, hasHeldUpdate := map[uint64]bool{}, map[string]bool{}
+	for attempt, update := range m.unpublished {
 		group := view.ResolveGroup(update.group).Id
-		hasErasure[group] = hasErasure[group] || slices.ContainsFunc(view.ListSealedErasures(), func(erasure *ledgerpb.Erasure) bool {
-			return string(erasure.Client) == update.client
-		})
+		hasErasure[group] = hasErasure[group] || view.ListErasedClients()[update.client]
+		hasHeldUpdate[update.client] = hasHeldUpdate[update.client] || !isSealed[attempt]
 	}
 	for attempt, update := range m.unpublished {
 		group := view.ResolveGroup(update.group).Id
-		isHeld := slices.Contains(requested, group) && !hasErasure[group]
+		isHeld := slices.Contains(requested, group) && (view.HasFormat6() || !hasErasure[group])
 		require.True(t, isSealed[attempt] == !isHeld && view.IsHeld(group) == isHeld,
 			"update %+v is sealed: %v, with %v held", update, isSealed[attempt], requested)
-		require.True(t, isSealed[attempt] || !view.ListErasedClients()[update.client], "update %+v outlasts its client's erasure", update)
+	}
+	for index, erasure := range view.Control.PendingErasures {
+		isErasureSealed := index < len(view.ListSealedErasures())
+		require.True(t, isErasureSealed == (erasure.Epoch < view.GetOpenEpoch()) && isErasureSealed != hasHeldUpdate[string(erasure.Client)],
+			"erasure %d is %v, and the clients with held updates are %v", index, erasure, hasHeldUpdate)
+		client := require.Value(view.ReadClient(m.store, erasure.Client))
+		require.True(t, client.ErasedEpoch == erasure.Epoch, "erasure %v has the client record %v", erasure, client)
 	}
 }
 
@@ -108,7 +113,8 @@ func isEqual[Message proto.Message](left, right Message) bool { return proto.Equ
 // A backup changes no seal.
 func TestHeldUpdateIsPublishedExactlyOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m, client := holdModel{newHarness(t), map[string]modelUpdate{}}, rapid.SampledFrom([]string{"a", "b", "c", "d"})
+		formatVersion := rapid.Uint32Range(BaseFormatVersion, FormatVersion).Draw(t, "format version")
+		m, client := holdModel{newHarnessWithFormat(t, formatVersion), map[string]modelUpdate{}}, rapid.SampledFrom([]string{"a", "b", "c", "d"})
 		t.Repeat(map[string]func(*rapid.T){
 			"accept": func(t *rapid.T) {
 				accept := m.buildAccept(client.Draw(t, "client"), uint64(len(m.log)), "body", rapid.Uint64Range(1, 3).Draw(t, "group"))

@@ -67,5 +67,8 @@ func (l *Ledger) sealEpoch(store kv.Store, seal *ledgerpb.Seal) error {
 		}
 	})
 	l.sealBatches(store)
+	if err := l.postponeErasures(store); err != nil {
+		return err
+	}
 	return l.loadSealedReports(store)
 }

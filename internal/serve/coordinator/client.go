@@ -67,9 +67,14 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 	// The first epoch removes the client from the groups and the reviewer. After the second, its payloads are garbage.
 	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
 	defer cancel()
-	for range 1 + ledger.StampWindow {
-		if _, err := c.Ledger.PublishOpenEpoch(ctx, erasureEpochDuration); err != nil {
+	for remainingCount := 1 + ledger.StampWindow; remainingCount > 0; {
+		view, err := c.Ledger.PublishOpenEpoch(ctx, erasureEpochDuration)
+		if err != nil {
 			return err
+		}
+		// An epoch that holds an update of the client postpones the erasure.
+		if !view.ListErasedClients()[string(computeClientKey(clientID))] {
+			remainingCount--
 		}
 	}
 	return nil

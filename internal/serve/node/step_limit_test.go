@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -78,6 +79,26 @@ func TestSealBeforeCatalogLoadRespectsStepLimit(t *testing.T) {
 		c.expectStepLimit()
 		isSlow.Store(false)
 		c.flushEpoch(1)
+		c.expectUpdateCounts(testParameterCount, testParameterCount)
+	})
+}
+
+func TestConcurrentErasuresRespectStepLimit(t *testing.T) {
+	runWithManyHeldGroups(t, func(*Options) {}, func(c *testCluster) {
+		c.network.SetDelay(5*time.Millisecond, 5*time.Millisecond)
+		var running sync.WaitGroup
+		running.Go(c.expectStepLimit)
+		for marker := range testParameterCount {
+			running.Go(func() {
+				node, clientID := c.getCoordinator(1), fmt.Sprint("client", marker)
+				group := require.Value(node.GetLatestReceipt(c.ctx, clientID)).Group
+				require.NoError(c, node.EraseClient(c.ctx, clientID))
+				if weight := c.readWorkingModel(group)[marker]; weight <= 0 {
+					c.Errorf("the erasure of %s returned while its update was held", clientID)
+				}
+			})
+		}
+		running.Wait()
 		c.expectUpdateCounts(testParameterCount, testParameterCount)
 	})
 }
