@@ -9,6 +9,7 @@ import (
 )
 
 // Renumber returns the state of a backup as that of a live task at version and taskTime. The seeds in newIDs get those IDs.
+// All stored times move by the same amount, so the time since the backup counts as no absence of updates or reports.
 //
 // Every entry gets an ID of version, in its former order. So no ID names two models, whatever the two histories
 // have published or withdrawn, and ReplacedVersion can withdraw all that devices hold.
@@ -28,6 +29,7 @@ func (s *State) Renumber(newIDs map[uint64]uint64, version uint64, taskTime floa
 		if newIDs[id] != 0 {
 			group.CreatedVersion = version
 		}
+		grouping.ShiftTimes(group.Check, elapsedSeconds)
 		if gain := group.Check.Gain; gain != nil {
 			gain.RunnerUp = cmp.Or(newIDs[gain.RunnerUp], gain.RunnerUp)
 		}
@@ -37,6 +39,7 @@ func (s *State) Renumber(newIDs map[uint64]uint64, version uint64, taskTime floa
 		}
 		for index := range group.Checkpoints {
 			checkpoint := new(*group.Checkpoints[index])
+			checkpoint.TaskTime += elapsedSeconds
 			group.Checkpoints[index], entries = checkpoint, append(entries, &checkpoint.Entry)
 			if checkpoint.Fold == nil {
 				continue

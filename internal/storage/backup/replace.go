@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -220,6 +222,9 @@ func (r *replacement) completeCommand(ctx context.Context, command *ledgerpb.Rep
 	if command.Catalog.Seeds, err = r.storeSeeds(ctx, state, newIDs, voters); err != nil {
 		return err
 	}
+	for _, record := range command.Catalog.Seeds {
+		record.Bases = shiftBases(record.Bases, command.Catalog.TaskTimeMilliseconds-restored.TaskTimeMilliseconds)
+	}
 	parts, err := r.listGroupChanges(ctx, view, state, newIDs)
 	command.Event = &ledgerpb.Event{Type: string(api.EventRestore), Parts: parts}
 	for _, event := range ledger.ExpandEvent(command.Event) {
@@ -250,6 +255,19 @@ func (r *replacement) storeSeeds(
 	}
 	slices.SortFunc(records, func(left, right *ledgerpb.Seed) int { return cmp.Compare(left.Id, right.Id) })
 	return records, nil
+}
+
+// shiftBases returns a copy of bases whose times move as those of engine.State.Renumber.
+func shiftBases(bases []*ledgerpb.Base, elapsedMilliseconds uint64) (shifted []*ledgerpb.Base) {
+	for index, base := range bases {
+		base = proto.CloneOf(base)
+		base.StartMilliseconds += elapsedMilliseconds
+		if index < len(bases)-1 {
+			base.EndMilliseconds += elapsedMilliseconds
+		}
+		shifted = append(shifted, base)
+	}
+	return shifted
 }
 
 func getNewID(newIDs map[uint64]uint64, id uint64) uint64 { return cmp.Or(newIDs[id], id) }
