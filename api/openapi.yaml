@@ -1064,11 +1064,13 @@ components:
       properties:
         tasks: {type: array, items: {$ref: "#/components/schemas/TaskSummary"}}
         max_task_count: {type: integer}
+        cluster_id: {type: string}
     TaskSummary:
       type: object
       properties:
         name: {type: string}
         task_id: {type: string, description: Empty until the task has a model}
+        origin_id: {type: string, description: "Random, and kept by a restore; absent if release 0.4.0 or an earlier one created the task"}
         version: {type: integer}
         accepted_update_count: {type: integer}
         client_count: {type: integer}

@@ -45,13 +45,16 @@ func FormatTaskURLs(clusterURLs []string, name string) []string {
 type TaskList struct {
 	Tasks        []TaskSummary `json:"tasks"`
 	MaxTaskCount int           `json:"max_task_count"`
+	ClusterID    string        `json:"cluster_id"`
 }
 
 // TaskSummary holds the values of Status that belong to one task.
 type TaskSummary struct {
 	Name string `json:"name"`
 	// TaskID is empty until the task has a model.
-	TaskID              string `json:"task_id"`
+	TaskID string `json:"task_id"`
+	// OriginID is random, and a restore keeps it. It is empty for a task that release 0.4.0 or an earlier one created.
+	OriginID            string `json:"origin_id,omitempty"`
 	Version             uint64 `json:"version"`
 	AcceptedUpdateCount uint64 `json:"accepted_update_count"`
 	ClientCount         uint64 `json:"client_count"`

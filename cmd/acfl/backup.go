@@ -42,6 +42,7 @@ type keptBackup struct {
 
 type backupFlags struct {
 	destination string
+	// keepCount is 0 without --keep.
 	keepCount   int
 	hasAllTasks bool
 }
@@ -58,7 +59,8 @@ func newBackupCommand() *cobra.Command {
 	}, flags.writeBackups, printBackupResult)
 	command.Args = requireFileOrFlag("to", "keep", "all-tasks")
 	command.Flags().StringVar(&flags.destination, "to", "", "add the backup to `DESTINATION`")
-	command.Flags().IntVar(&flags.keepCount, "keep", 7, "then delete all but the last `COUNT` backups of the task from DESTINATION")
+	command.Flags().IntVar(&flags.keepCount, "keep", 0,
+		"then delete all but the last `COUNT` backups of the task from DESTINATION (default: delete none)")
 	command.Flags().BoolVar(&flags.hasAllTasks, "all-tasks", false, "back up every task that has a model")
 	command.MarkFlagsMutuallyExclusive("task", "all-tasks")
 	return command
@@ -112,7 +114,7 @@ func (call operatorCall) useTask(name string, use func(*client.Admin) error) err
 }
 
 func (f *backupFlags) writeBackups(call operatorCall) (result backupResult, _ error) {
-	if f.keepCount < 1 {
+	if f.keepCount < 1 && call.command.Flags().Changed("keep") {
 		return result, fmt.Errorf("--keep is %d, expected at least 1", f.keepCount)
 	}
 	tasks, err := call.listTasks()
@@ -120,7 +122,9 @@ func (f *backupFlags) writeBackups(call operatorCall) (result backupResult, _ er
 		return result, err
 	}
 	var names []string
+	series := map[string]repository.Series{}
 	for _, task := range tasks {
+		series[task.Name] = repository.Series{TaskID: task.TaskID, OriginID: task.OriginID}
 		if task.TaskID != "" && f.hasAllTasks {
 			names = append(names, task.Name)
 		} else if task.TaskID != "" && task.Name != call.getTaskName() {
@@ -140,18 +144,52 @@ func (f *backupFlags) writeBackups(call operatorCall) (result backupResult, _ er
 		return result, err
 	}
 	// A task that fails, such as a stalled one, does not prevent the backups of the others.
+	outcomes := make([]backupOutcome, len(names))
+	for index, name := range names {
+		outcomes[index].repository = repository.Repository{Store: store, Task: name}
+		f.addBackup(call, &outcomes[index])
+	}
+	f.repeatWithFreedSpace(call, outcomes, series)
 	var failures []error
-	for _, name := range names {
-		err := call.useTask(name, func(admin *client.Admin) error {
-			kept, err := f.addBackup(call, admin, repository.Repository{Store: store, Task: name})
-			result.Backups = append(result.Backups, kept)
-			return err
-		})
-		if err != nil {
-			failures = append(failures, fmt.Errorf("task %s: %w", name, err))
+	for index, outcome := range outcomes {
+		if outcome.err != nil {
+			failures = append(failures, fmt.Errorf("task %s: %w", names[index], outcome.err))
+		}
+		if outcome.Task = names[index]; outcome.ID != "" || len(outcome.DeletedIDs) > 0 {
+			result.Backups = append(result.Backups, outcome.keptBackup)
 		}
 	}
+	if err := repository.WriteInventory(call.ctx, store, names, call.admin.ListTasks); err != nil {
+		failures = append(failures, fmt.Errorf("record the list of tasks: %w", err))
+	}
+	if len(failures) > 0 && len(result.Backups) > 0 {
+		printBackupResult(call.command.ErrOrStderr(), result)
+	}
 	return result, errors.Join(failures...)
+}
+
+// backupOutcome has an ID once the backup is complete.
+type backupOutcome struct {
+	keptBackup
+	repository repository.Repository
+	err        error
+}
+
+// repeatWithFreedSpace applies --keep to the tasks whose backups the destination did not store, and then repeats those.
+func (f *backupFlags) repeatWithFreedSpace(call operatorCall, outcomes []backupOutcome, series map[string]repository.Series) {
+	var repeated []*backupOutcome
+	for index := range outcomes {
+		if outcome := &outcomes[index]; f.keepCount > 0 && errors.Is(outcome.err, repository.ErrNotStored) {
+			var err error
+			outcome.DeletedIDs, err = outcome.repository.FreeSpace(call.ctx, series[outcome.repository.Task], f.keepCount)
+			if outcome.err = errors.Join(outcome.err, err); err == nil {
+				repeated = append(repeated, outcome)
+			}
+		}
+	}
+	for _, outcome := range repeated {
+		f.addBackup(call, outcome)
+	}
 }
 
 // writeWithFailover follows an interrupted run with another, which a ready node serves and which reuses the stored chunks.
@@ -174,16 +212,24 @@ func writeWithFailover(call operatorCall, admin *client.Admin, backups repositor
 	}
 }
 
-func (f *backupFlags) addBackup(call operatorCall, admin *client.Admin, backups repository.Repository) (kept keptBackup, err error) {
-	ctx := call.ctx
-	if kept.Result, err = writeWithFailover(call, admin, backups); err != nil {
-		return kept, err
-	}
-	kept.DeletedIDs, err = backups.Prune(ctx, f.keepCount)
-	if err = errors.Join(err, recordVerifiedBackup(ctx, admin, kept.Time)); err != nil {
-		return kept, fmt.Errorf("backup %s is complete, but then: %w", kept.ID, err)
-	}
-	return kept, nil
+func (f *backupFlags) addBackup(call operatorCall, outcome *backupOutcome) {
+	outcome.err = call.useTask(outcome.repository.Task, func(admin *client.Admin) error {
+		result, err := writeWithFailover(call, admin, outcome.repository)
+		if errors.Is(err, repository.ErrNotStored) {
+			return fmt.Errorf("%w; the destination needs space for one backup more than --keep", err)
+		} else if err != nil {
+			return err
+		}
+		var deletedIDs []string
+		if f.keepCount > 0 {
+			deletedIDs, err = outcome.repository.Prune(call.ctx, result.Series, f.keepCount)
+		}
+		outcome.keptBackup = keptBackup{result, append(outcome.DeletedIDs, deletedIDs...)}
+		if err = errors.Join(err, recordVerifiedBackup(call.ctx, admin, result.Time)); err != nil {
+			return fmt.Errorf("backup %s is complete, but then: %w", result.ID, err)
+		}
+		return nil
+	})
 }
 
 // writeBackupFile records the backup as verified unless it goes to standard output, which cannot be read back.
@@ -220,10 +266,12 @@ func printBackupResult(output io.Writer, result backupResult) {
 		fmt.Fprintln(output, "No task has a model")
 	}
 	for _, backup := range result.Backups {
-		fmt.Fprintf(output, "Verified backup %s of task %s: %d bytes, of which %d were new\n",
-			backup.ID, backup.Task, backup.ByteCount, backup.WrittenByteCount)
+		if backup.ID != "" {
+			fmt.Fprintf(output, "Verified backup %s of task %s: %d bytes, of which %d were new\n",
+				backup.ID, backup.Task, backup.ByteCount, backup.WrittenByteCount)
+		}
 		if len(backup.DeletedIDs) > 0 {
-			fmt.Fprintf(output, "Deleted %s\n", strings.Join(backup.DeletedIDs, ", "))
+			fmt.Fprintf(output, "Deleted %s of task %s\n", strings.Join(backup.DeletedIDs, ", "), backup.Task)
 		}
 		if backup.DamagedObjectCount > 0 {
 			fmt.Fprintf(output, "Earlier backups had %d damaged objects; run \"acfl backups DESTINATION --verify\"\n",

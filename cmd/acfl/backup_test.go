@@ -39,7 +39,7 @@ func TestDestinationKeepsAndRestoresAllTasks(t *testing.T) {
 	source.createTask()
 	source.requireFailure("forbidden", append([]any{"groups"}, role...)...)
 	source.requireFailure("--all-tasks requires --to", "backup", destination, "--all-tasks")
-	for _, path := range []string{"s3://bucket/acfl", t.TempDir()} {
+	for _, path := range []string{"s3://bucket/acfl", "s3:bucket", t.TempDir()} {
 		source.requireFailure("use --to DESTINATION", "backup", path)
 		source.requireFailure("use --from DESTINATION", "restore", path)
 	}

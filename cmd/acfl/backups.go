@@ -24,55 +24,63 @@ func newBackupsCommand() *cobra.Command {
 		Short: "List or verify the backups in a directory or a bucket",
 		Long:  "List the complete backups of each task, oldest first. It needs no cluster.\n" + destinationHelp,
 	}
-	verifies := command.Flags().Bool("verify", false, "read every backup, and fail if one is damaged")
+	verifies := command.Flags().Bool("verify", false, "read every backup, and fail if one is damaged or lost, or if a live task has none")
 	return defineCommand(command, func(ctx context.Context, arguments []string) (backupList, error) {
-		return listBackups(ctx, arguments[0], *verifies)
+		return listBackups(ctx, arguments[0], *verifies, command.ErrOrStderr())
 	}, func(output io.Writer, list backupList) {
-		fmt.Fprintln(output, "TASK\tBACKUP\tTIME\tVERSION\tBYTES")
+		fmt.Fprintln(output, "TASK\tBACKUP\tTIME\tVERSION\tBYTES\tTASK ID")
 		for _, backup := range list.Backups {
-			fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\n", backup.Task, backup.ID,
-				backup.Time.Format(time.RFC3339), backup.Version, backup.ByteCount)
+			fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\t%s\n", backup.Task, backup.ID,
+				backup.Time.Format(time.RFC3339), backup.Version, backup.ByteCount, backup.TaskID)
 		}
 	})
 }
 
-// openBackups returns a repository for each task that has a backup at destination.
-func openBackups(ctx context.Context, destination string) (repositories []repository.Repository, _ error) {
+// openBackups fails if destination has no task.
+func openBackups(ctx context.Context, destination string) (repository.Contents, error) {
 	store, err := objectstore.Open(destination, os.Getenv)
 	if err != nil {
-		return nil, err
+		return repository.Contents{}, err
 	}
-	tasks, err := repository.ListTasks(ctx, store)
-	if err == nil && len(tasks) == 0 {
+	contents, err := repository.ReadContents(ctx, store)
+	if err == nil && len(contents.Tasks) == 0 {
 		err = fmt.Errorf("%s holds no backup", destination)
 	}
-	for _, task := range tasks {
-		repositories = append(repositories, repository.Repository{Store: store, Task: task})
-	}
-	return repositories, err
+	return contents, err
 }
 
-func listBackups(ctx context.Context, destination string, verifies bool) (list backupList, _ error) {
-	repositories, err := openBackups(ctx, destination)
+// listBackups prints the damage that it finds to warnings unless it verifies, since that must not hide the intact backups.
+func listBackups(ctx context.Context, destination string, verifies bool, warnings io.Writer) (list backupList, _ error) {
+	contents, err := openBackups(ctx, destination)
 	if err != nil {
 		return list, err
 	}
-	var failures []error
-	for _, backups := range repositories {
-		ids, err := backups.ListBackupIDs(ctx)
-		failures = append(failures, err)
-		for _, id := range ids {
-			summary, err := backups.ReadSummary(ctx, id)
+	failures, damage := []error{}, []error{contents.InventoryErr}
+	for _, task := range contents.Tasks {
+		if task.LatestErr != nil && task.SkipReason == "" {
+			damage = append(damage, fmt.Errorf("task %s: %w", task.Task, task.LatestErr))
+		}
+		for _, id := range task.LostIDs {
+			damage = append(damage, fmt.Errorf("backup %s of task %s is lost", id, task.Task))
+		}
+		for _, id := range task.IDs {
+			summary, err := task.ReadSummary(ctx, id)
 			if err == nil && verifies {
-				err = backups.ReadBackup(ctx, id, io.Discard)
+				err = task.ReadBackup(ctx, id, io.Discard)
 			}
-			// Without --verify, a damaged manifest must not hide the intact backups.
-			if err != nil && (verifies || !errors.Is(err, repository.ErrDamaged)) {
-				failures = append(failures, fmt.Errorf("backup %s of task %s: %w", id, backups.Task, err))
-			} else if err == nil {
+			if err == nil {
 				list.Backups = append(list.Backups, summary)
+			} else if err = fmt.Errorf("backup %s of task %s: %w", id, task.Task, err); errors.Is(err, repository.ErrDamaged) {
+				damage = append(damage, err)
+			} else {
+				failures = append(failures, err)
 			}
 		}
+	}
+	if verifies || len(list.Backups) == 0 {
+		failures = append(failures, damage...)
+	} else if err := errors.Join(damage...); err != nil {
+		fmt.Fprintln(warnings, "Warning:", err)
 	}
 	return list, errors.Join(failures...)
 }

@@ -17,7 +17,13 @@ import (
 // restoreResult has the event of one task, or with --all-tasks that of each.
 type restoreResult struct {
 	*api.Event
-	Tasks []restoredTask `json:"tasks,omitempty"`
+	Tasks        []restoredTask `json:"tasks,omitempty"`
+	SkippedTasks []skippedTask  `json:"skipped_tasks,omitempty"`
+}
+
+type skippedTask struct {
+	Name   string `json:"name"`
+	Reason string `json:"reason"`
 }
 
 type restoredTask struct {
@@ -38,19 +44,12 @@ func newRestoreCommand() *cobra.Command {
 		Long: "Load a backup as the default task, or the one that --task names. Without --replace, that task must not exist.\n" +
 			"The restore starts a new generation, so versions and group IDs never repeat.\n" +
 			"If FILE is -, the backup is read from standard input.\n" + destinationHelp,
-	}, flags.restoreBackups, func(output io.Writer, result restoreResult) {
-		if result.Event != nil {
-			printEvent(output, *result.Event)
-		}
-		for _, task := range result.Tasks {
-			fmt.Fprintf(output, "%s\t%s\n", task.Name, task.Event.Description)
-		}
-	})
+	}, flags.restoreBackups, printRestoreResult)
 	command.Args = requireFileOrFlag("from", "from-task", "backup", "all-tasks")
 	command.Flags().StringVar(&flags.destination, "from", "", "read the backup from `DESTINATION`")
 	command.Flags().StringVar(&flags.sourceTask, "from-task", "", "`name` of the task whose backup is read (default: that of --task)")
 	command.Flags().StringVar(&flags.backupID, "backup", "", "`ID` from \"acfl backups\" (default: the latest)")
-	command.Flags().BoolVar(&flags.hasAllTasks, "all-tasks", false, "restore the latest backup of every task in DESTINATION")
+	command.Flags().BoolVar(&flags.hasAllTasks, "all-tasks", false, "restore the latest backup of every task in DESTINATION that was not deleted")
 	command.Flags().BoolVar(&flags.replaces, "replace", false,
 		"give a live task the backup's groups, models and settings, and remove its later updates")
 	command.Flags().BoolVar(&flags.isConfirmed, "yes", false, "confirm --replace")
@@ -78,39 +77,72 @@ func (f *restoreFlags) restoreBackups(call operatorCall) (result restoreResult, 
 		event, err := f.sendBackup(call, call.admin, file)
 		return restoreResult{Event: &event}, err
 	}
-	repositories, err := openBackups(call.ctx, f.destination)
+	contents, err := openBackups(call.ctx, f.destination)
 	if err != nil {
 		return result, err
 	}
-	name := cmp.Or(f.sourceTask, call.getTaskName())
 	if f.hasAllTasks {
-		name = api.DefaultTaskName
+		return f.restoreAllTasks(call, contents)
 	}
-	index := slices.IndexFunc(repositories, func(backups repository.Repository) bool { return backups.Task == name })
-	if !f.hasAllTasks {
-		if index < 0 {
-			return result, fmt.Errorf("%s holds no backup of task %q; \"acfl backups\" lists the tasks for --from-task",
-				f.destination, name)
-		}
-		event, err := f.restoreTask(call, call.admin, repositories[index])
-		return restoreResult{Event: &event}, err
+	name := cmp.Or(f.sourceTask, call.getTaskName())
+	backups := contents.FindTask(name)
+	if backups == nil {
+		return result, fmt.Errorf("%s holds no backup of task %q; \"acfl backups\" lists the tasks for --from-task", f.destination, name)
 	}
+	event, err := f.restoreTask(call, call.admin, *backups)
+	return restoreResult{Event: &event}, err
+}
+
+func (f *restoreFlags) restoreAllTasks(call operatorCall, contents repository.Contents) (result restoreResult, _ error) {
 	// The default task comes first, since it records the blocks for the others.
-	if index > 0 {
-		repositories[0], repositories[index] = repositories[index], repositories[0]
-	}
+	// Without an inventory, the tasks with the oldest backups are the likeliest to be deleted ones, and must not displace others.
+	slices.SortStableFunc(contents.Tasks, func(left, right repository.TaskBackups) int {
+		if left.Task == api.DefaultTaskName {
+			return -1
+		} else if right.Task == api.DefaultTaskName {
+			return 1
+		}
+		return right.Latest.Time.Compare(left.Latest.Time)
+	})
 	var failures []error
-	for _, backups := range repositories {
+	if contents.InventoryErr != nil {
+		failures = append(failures, fmt.Errorf("the list of tasks is unknown: %w", contents.InventoryErr))
+	}
+	for _, backups := range contents.Tasks {
+		if backups.SkipReason != "" {
+			result.SkippedTasks = append(result.SkippedTasks, skippedTask{backups.Task, backups.SkipReason})
+			continue
+		}
 		err := call.useTask(backups.Task, func(admin *client.Admin) error {
 			event, err := f.restoreTask(call, admin, backups)
-			result.Tasks = append(result.Tasks, restoredTask{backups.Task, event})
+			if err == nil {
+				result.Tasks = append(result.Tasks, restoredTask{backups.Task, event})
+			}
 			return err
 		})
 		if err != nil {
-			failures = append(failures, fmt.Errorf("task %s: %w", backups.Task, err))
+			failures = append(failures, fmt.Errorf("%s is not restored: %w", backups.Task, err))
 		}
 	}
+	if len(failures) == 0 && len(result.Tasks) == 0 {
+		failures = append(failures, fmt.Errorf("%s holds no backup of a live task; restore another one by --task", f.destination))
+	}
+	if len(failures) > 0 {
+		printRestoreResult(call.command.ErrOrStderr(), result)
+	}
 	return result, errors.Join(failures...)
+}
+
+func printRestoreResult(output io.Writer, result restoreResult) {
+	if result.Event != nil {
+		printEvent(output, *result.Event)
+	}
+	for _, task := range result.Tasks {
+		fmt.Fprintf(output, "%s\t%s\n", task.Name, task.Event.Description)
+	}
+	for _, task := range result.SkippedTasks {
+		fmt.Fprintf(output, "%s\tSkipped, since %s.\n", task.Name, task.Reason)
+	}
 }
 
 func (f *restoreFlags) sendBackup(call operatorCall, admin *client.Admin, backup io.Reader) (api.Event, error) {
@@ -120,18 +152,18 @@ func (f *restoreFlags) sendBackup(call operatorCall, admin *client.Admin, backup
 	return admin.Restore(call.ctx, backup)
 }
 
-func (f *restoreFlags) restoreTask(call operatorCall, admin *client.Admin, backups repository.Repository) (api.Event, error) {
-	ids, err := backups.ListBackupIDs(call.ctx)
-	if err != nil {
-		return api.Event{}, err
+func (f *restoreFlags) restoreTask(call operatorCall, admin *client.Admin, backups repository.TaskBackups) (api.Event, error) {
+	if f.backupID == "" && backups.LatestErr != nil {
+		return api.Event{}, fmt.Errorf("task %q: %w; --backup can select one of %v", backups.Task, backups.LatestErr, backups.IDs)
 	}
-	if len(ids) == 0 || f.backupID != "" && !slices.Contains(ids, f.backupID) {
-		return api.Event{}, fmt.Errorf("task %q has no backup %q; its backups are %v", backups.Task, f.backupID, ids)
+	if f.backupID != "" && !slices.Contains(backups.IDs, f.backupID) {
+		return api.Event{}, errors.Join(
+			fmt.Errorf("task %q has no backup %q; its backups are %v", backups.Task, f.backupID, backups.IDs), backups.LatestErr)
 	}
 	reader, writer := call.openPipe()
 	readErrors := make(chan error, 1)
 	go func() {
-		err := backups.ReadBackup(call.ctx, cmp.Or(f.backupID, ids[len(ids)-1]), writer)
+		err := backups.ReadBackup(call.ctx, cmp.Or(f.backupID, backups.Latest.ID), writer)
 		readErrors <- err
 		writer.CloseWithError(err)
 	}()

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
-	"strings"
+	"regexp"
 
 	"github.com/acfl/acfl/internal/base/atomicfile"
 )
@@ -15,10 +15,10 @@ import (
 // standardStreamPath is the FILE argument that selects standard input or standard output.
 const standardStreamPath = "-"
 
-// isURL reports whether path has a scheme. The file system would treat "s3://bucket" as a relative path.
-func isURL(path string) bool {
-	return strings.Contains(path, "://")
-}
+var schemePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9]+:|://`)
+
+// isURL reports whether path has a scheme. The file system would treat "s3://bucket" and "s3:bucket" as relative paths.
+func isURL(path string) bool { return schemePattern.MatchString(path) }
 
 // writeFile replaces the file at path atomically. If path selects standard output, the command's result goes to standard error.
 func (call operatorCall) writeFile(path string, write func(io.Writer) error) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/acfl/acfl/api"
@@ -150,6 +151,9 @@ func (c *Coordinator) buildCreateTask(
 			DurationMilliseconds:    privacy.NewMechanism(*definition.Privacy).DurationMilliseconds,
 			CountedUnixMilliseconds: c.Now().UnixMilli(),
 		}
+	}
+	if c.Ledger.GetView().HasFormat6() {
+		create.Task.OriginId = strconv.FormatUint(rand.Uint64(), 16)
 	}
 	catalog.BindTask(create.Task, c.TaskName)
 	return create, batch, nil

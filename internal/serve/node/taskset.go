@@ -111,13 +111,14 @@ func (n *Node) readTasks(ctx context.Context) ([]*runningTask, error) {
 // ListTasks describes every task.
 func (n *Node) ListTasks(ctx context.Context) (api.TaskList, error) {
 	tasks, err := n.readTasks(ctx)
-	list := api.TaskList{MaxTaskCount: ledger.MaxTaskCount}
+	list := api.TaskList{MaxTaskCount: ledger.MaxTaskCount, ClusterID: n.options.ClusterID}
 	for _, task := range tasks {
 		status := task.coordinator.GetStatus()
 		list.Tasks = append(list.Tasks, api.TaskSummary{
 			Name: task.Name, TaskID: status.TaskID, Version: status.Version, AcceptedUpdateCount: status.AcceptedUpdateCount,
 			ClientCount: status.ClientCount, GroupCount: status.GroupCount,
 			StalledEpoch: status.StalledEpoch, Succession: status.Succession,
+			OriginID: task.coordinator.Ledger.GetView().Control.Task.GetOriginId(),
 		})
 	}
 	return list, err

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"syscall"
 
 	"github.com/acfl/acfl/internal/base/atomicfile"
 )
@@ -37,10 +38,6 @@ func (s directoryStore) List(ctx context.Context, prefix string) (keys []string,
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
-		// Only root can read this directory of a mounted volume.
-		if key == "lost+found" {
-			return fs.SkipDir
-		}
 		if err == nil && !entry.IsDir() {
 			keys = append(keys, key)
 		}
@@ -50,6 +47,22 @@ func (s directoryStore) List(ctx context.Context, prefix string) (keys []string,
 		return nil, fmt.Errorf("list %s: %w", s.root, err)
 	}
 	return keys, nil
+}
+
+// ListRoot follows symbolic links, as the other methods do. One without a target counts as a key.
+func (s directoryStore) ListRoot(ctx context.Context) (names []string, _ error) {
+	entries, err := os.ReadDir(s.root)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ctx.Err()
+	}
+	for _, entry := range entries {
+		name := entry.Name()
+		if info, err := os.Stat(s.getPath(name)); entry.IsDir() || err == nil && info.IsDir() {
+			name += "/"
+		}
+		names = append(names, name)
+	}
+	return names, errors.Join(err, ctx.Err())
 }
 
 func (s directoryStore) Delete(ctx context.Context, key string) error {
@@ -64,6 +77,7 @@ func (s directoryStore) Delete(ctx context.Context, key string) error {
 	if err := atomicfile.SyncDirectory(directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	_ = os.Remove(directory) // It fails unless the directory is empty.
+	// It fails unless the directory is empty. os.Remove would also delete a symbolic link to one that is not.
+	_ = syscall.Rmdir(directory)
 	return nil
 }

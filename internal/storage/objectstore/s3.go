@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -14,12 +16,15 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
 )
 
 // The environment variables of an S3 location. Nothing else configures the client: it has no default host or credentials.
@@ -77,6 +82,7 @@ func openS3(bucketPath string, getVariable func(string) string) (Store, error) {
 		// Not every S3-compatible server supports the optional checksums.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+		APIOptions:                 []func(*middleware.Stack) error{omitAcceptEncoding},
 	})
 	if prefix = strings.Trim(path.Clean("/"+prefix), "/"); prefix != "" {
 		prefix += "/"
@@ -84,8 +90,15 @@ func openS3(bucketPath string, getVariable func(string) string) (Store, error) {
 	return s3Store{client, bucket, prefix}, nil
 }
 
+// omitAcceptEncoding keeps that header, which proxies rewrite, out of the signature.
+// The transport adds it afterwards, and decodes a compressed reply.
+func omitAcceptEncoding(stack *middleware.Stack) error {
+	_, err := stack.Finalize.Remove("DisableAcceptEncodingGzip")
+	return err
+}
+
 func newTransport(authorityFile string) (*http.Transport, error) {
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: idleConnectionCount, DisableCompression: true}
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: idleConnectionCount}
 	if authorityFile == "" {
 		return transport, nil
 	}
@@ -126,11 +139,16 @@ func readBody(body io.Reader, expectedBytes int64) ([]byte, error) {
 	return buffer.Bytes(), err
 }
 
+func isMissingKey(err error) bool {
+	refusal, isRefusal := errors.AsType[smithy.APIError](err)
+	return isRefusal && refusal.ErrorCode() == "NoSuchKey"
+}
+
 func (s s3Store) wrapError(key string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if _, isMissing := errors.AsType[*types.NoSuchKey](err); isMissing {
+	if isMissingKey(err) {
 		err = fs.ErrNotExist
 	} else if !errors.Is(err, context.Canceled) {
 		// A caller that also talks to a cluster would take a wrapped network error for that cluster's.
@@ -140,7 +158,12 @@ func (s s3Store) wrapError(key string, err error) error {
 }
 
 func (s s3Store) Put(ctx context.Context, key string, data []byte) error {
-	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &s.bucket, Key: new(s.prefix + key), Body: bytes.NewReader(data)})
+	// A bucket with Object Lock requires a checksum, and every server supports this one.
+	checksum := md5.Sum(data)
+	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &s.bucket, Key: new(s.prefix + key), Body: bytes.NewReader(data),
+		ContentMD5: new(base64.StdEncoding.EncodeToString(checksum[:])),
+	})
 	return s.wrapError(key, err)
 }
 
@@ -153,21 +176,69 @@ func (s s3Store) Get(ctx context.Context, key string) ([]byte, error) {
 	return readBody(object.Body, aws.ToInt64(object.ContentLength))
 }
 
-func (s s3Store) List(ctx context.Context, prefix string) (keys []string, _ error) {
-	pages := s3.NewListObjectsV2Paginator(s.client, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: new(s.prefix + prefix)})
-	for pages.HasMorePages() {
-		page, err := pages.NextPage(ctx)
+func (s s3Store) List(ctx context.Context, prefix string) ([]string, error) {
+	keys, err := s.listPages(ctx, prefix, nil)
+	return keys, s.wrapError(prefix, err)
+}
+
+func (s s3Store) ListRoot(ctx context.Context) ([]string, error) {
+	names, err := s.listPages(ctx, "", new("/"))
+	return names, s.wrapError("", err)
+}
+
+// listPages uses the first version of ListObjects, since some servers answer the second with only one page.
+// Without the URL encoding, another program's key with a control character would make the reply invalid XML.
+func (s s3Store) listPages(ctx context.Context, prefix string, delimiter *string) (keys []string, _ error) {
+	input := &s3.ListObjectsInput{
+		Bucket: &s.bucket, Prefix: new(s.prefix + prefix), Delimiter: delimiter, EncodingType: types.EncodingTypeUrl,
+	}
+	for isRequested := map[string]bool{"": true}; ; {
+		page, err := s.client.ListObjects(ctx, input)
 		if err != nil {
-			return nil, s.wrapError(prefix, err)
+			return nil, err
 		}
-		for _, object := range page.Contents {
-			keys = append(keys, strings.TrimPrefix(aws.ToString(object.Key), s.prefix))
+		names, marker, err := decodePage(page)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			keys = append(keys, strings.TrimPrefix(name, s.prefix))
+		}
+		if !aws.ToBool(page.IsTruncated) {
+			return keys, nil
+		}
+		if isRequested[marker] {
+			return nil, fmt.Errorf("the listing is truncated, and the server does not continue it after the key %q", marker)
+		}
+		isRequested[marker], input.Marker = true, &marker
+	}
+}
+
+// decodePage returns the keys and common prefixes of page, and the marker of the next page.
+func decodePage(page *s3.ListObjectsOutput) (names []string, marker string, err error) {
+	names = []string{aws.ToString(page.NextMarker)}
+	for _, object := range page.Contents {
+		names = append(names, aws.ToString(object.Key))
+	}
+	for _, common := range page.CommonPrefixes {
+		names = append(names, aws.ToString(common.Prefix))
+	}
+	if page.EncodingType == types.EncodingTypeUrl {
+		for index, name := range names {
+			if names[index], err = url.QueryUnescape(name); err != nil {
+				return nil, "", err
+			}
 		}
 	}
-	return keys, nil
+	// S3 sends NextMarker only for a request with a delimiter.
+	return names[1:], cmp.Or(names[0], slices.Max(names)), nil
 }
 
 func (s s3Store) Delete(ctx context.Context, key string) error {
 	_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: new(s.prefix + key)})
+	// Unlike S3, some servers refuse to delete a missing object.
+	if isMissingKey(err) {
+		return nil
+	}
 	return s.wrapError(key, err)
 }

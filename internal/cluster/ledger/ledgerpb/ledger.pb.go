@@ -1170,6 +1170,8 @@ type Task struct {
 	ReplacedVersion uint64 `protobuf:"varint,130,opt,name=replaced_version,json=replacedVersion,proto3" json:"replaced_version,omitempty"`
 	// The accepted updates that replacements have removed or a restored backup has omitted, in increasing order.
 	RemovedRanges []*IndexRange `protobuf:"bytes,131,rep,name=removed_ranges,json=removedRanges,proto3" json:"removed_ranges,omitempty"`
+	// Random, and kept by a restore. It is empty if the task was created before format 6.
+	OriginId      string `protobuf:"bytes,240,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,6 +1295,13 @@ func (x *Task) GetRemovedRanges() []*IndexRange {
 		return x.RemovedRanges
 	}
 	return nil
+}
+
+func (x *Task) GetOriginId() string {
+	if x != nil {
+		return x.OriginId
+	}
+	return ""
 }
 
 // IndexRange has the updates whose position in the order of publication is above after, up to and including last.
@@ -4738,7 +4747,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14first_omitted_epochs\x18\r \x03(\v20.acfl.ledger.ReplaceTask.FirstOmittedEpochsEntryR\x12firstOmittedEpochs\x1aE\n" +
 	"\x17FirstOmittedEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\f\"\xa8\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\f\"\xc6\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -4754,7 +4763,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\brestores\x18\x14 \x03(\v2\x14.acfl.ledger.RestoreR\brestores\x12=\n" +
 	"\x1bmax_personal_sample_version\x18d \x01(\x04R\x18maxPersonalSampleVersion\x12*\n" +
 	"\x10replaced_version\x18\x82\x01 \x01(\x04R\x0freplacedVersion\x12?\n" +
-	"\x0eremoved_ranges\x18\x83\x01 \x03(\v2\x17.acfl.ledger.IndexRangeR\rremovedRanges\"6\n" +
+	"\x0eremoved_ranges\x18\x83\x01 \x03(\v2\x17.acfl.ledger.IndexRangeR\rremovedRanges\x12\x1c\n" +
+	"\torigin_id\x18\xf0\x01 \x01(\tR\boriginId\"6\n" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +

@@ -3,21 +3,27 @@
 //	TASK/backups/ID.marker     written first: the objects of earlier runs that run ID may reuse
 //	TASK/backups/ID.manifest   written last: the objects of its backup
 //	TASK/objects/ID/SHA256     a chunk, or a batch of records, that run ID has written
+//	acfl.inventory             what the last command found in the cluster and in the store (inventory.go)
+//
+// Every other key is ignored, and never deleted.
 //
 // IDs rise with the start of a run. A run is live while its marker exists, and complete if it also has a manifest.
-// A complete run pins the objects of its manifest. Any other live run pins those of its marker, and those that it has written.
+// A manifest pins its objects. A live run without one pins those of its marker, and those that it has written.
+// A manifest without a marker is a backup if its objects exist. It remains of a lost marker or of an interrupted deletion.
 //
 // There is no lock and no timeout, so a run can stall or crash at any step, and any number can overlap:
 //
-//  1. A marker is written once, and deleted only if keepCount later runs are complete.
+//  1. A marker is written once, and that of a complete run is deleted only if keepCount later runs of its series are complete.
 //  2. A run reuses an object only if the run that pins it was still live after its own marker was written.
-//  3. An object's name contains its writer. With rule 2, an object without a pin never gets one again, and can be deleted at any time.
+//  3. An object's name contains its writer. With rule 2, no live run ever needs an object that was without a pin,
+//     so that can be deleted at any time.
 //
 // Names of only a digest would break rule 3: a delayed deletion could remove an object that a later run has written again.
 package repository
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/hex"
@@ -26,10 +32,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"path"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
@@ -46,10 +54,19 @@ const (
 	parallelObjectCount = 8
 )
 
-var idPattern = regexp.MustCompile(`[0-9]{8}T[0-9]{6}Z-[0-9a-f]{8}`)
+const idExpression = `[0-9]{8}T[0-9]{6}Z-[0-9a-f]{8}`
+
+// These also match the temporary object of an interrupted write.
+var (
+	runNamePattern    = regexp.MustCompile(`^(?:(` + idExpression + `)\.(?:marker|manifest)|\.(` + idExpression + `)\.(?:marker|manifest)\.[0-9]+)$`)
+	objectNamePattern = regexp.MustCompile(`^` + idExpression + `/(?:[0-9a-f]{64}|\.[0-9a-f]{64}\.[0-9]+)$`)
+)
 
 // ErrDamaged is wrapped by the error for an object or a manifest that is missing or has changed.
 var ErrDamaged = errors.New("damaged backup")
+
+// ErrNotStored is wrapped by the error of a write that the store did not accept, as when it is full.
+var ErrNotStored = errors.New("cannot store")
 
 // Repository holds the backups of the task with the name Task.
 type Repository struct {
@@ -57,18 +74,26 @@ type Repository struct {
 	Task  string
 }
 
+// Series identifies the backups of one task and of its restores, among those of other tasks that have had its name.
+// The ID of the default task depends only on its model, so a new cluster can repeat it.
+type Series struct {
+	TaskID string `json:"task_id"`
+	// OriginID is that of api.TaskSummary.
+	OriginID string `json:"origin_id,omitempty"`
+}
+
 // Summary describes a complete backup.
 type Summary struct {
 	Task string `json:"task"`
 	ID   string `json:"id"`
 	// Time precedes the request to the cluster.
-	Time      time.Time `json:"time"`
-	TaskID    string    `json:"task_id"`
-	Version   uint64    `json:"version"`
-	ByteCount int64     `json:"byte_count"`
+	Time time.Time `json:"time"`
+	Series
+	Version   uint64 `json:"version"`
+	ByteCount int64  `json:"byte_count"`
 }
 
-// manifest is stored as JSON in gzip, which adds a checksum. A marker has only FormatVersion and Chunks.
+// manifest is also the type of a marker, which has only FormatVersion and Chunks.
 type manifest struct {
 	FormatVersion int `json:"format_version"`
 	Summary       `json:"summary,omitzero"`
@@ -96,98 +121,128 @@ func (n objectName) parseDigest() (digest blob.Digest, isValid bool) {
 func (r Repository) getRunKey(name string) string        { return r.Task + "/backups/" + name }
 func (r Repository) getObjectKey(name objectName) string { return r.Task + "/objects/" + string(name) }
 
-// run is a live run.
+// run has the keys that carry one ID.
 type run struct {
-	id         string
-	isComplete bool
+	id                     string
+	hasMarker, hasManifest bool
+	keys                   []string
 }
 
-// listRuns returns the live runs, oldest first, and all keys of their directory.
-func (r Repository) listRuns(ctx context.Context) (runs []run, keys []string, _ error) {
+// listRuns returns the runs, oldest first.
+func (r Repository) listRuns(ctx context.Context) ([]run, error) {
 	keys, err := r.Store.List(ctx, r.getRunKey(""))
-	slices.Sort(keys)
+	runs := map[string]run{}
 	for _, key := range keys {
-		if id := idPattern.FindString(path.Base(key)); id != "" && key == r.getRunKey(id+markerSuffix) {
-			_, isComplete := slices.BinarySearch(keys, r.getRunKey(id+manifestSuffix))
-			runs = append(runs, run{id, isComplete})
+		if match := runNamePattern.FindStringSubmatch(strings.TrimPrefix(key, r.getRunKey(""))); match != nil {
+			id := cmp.Or(match[1], match[2])
+			known := runs[id]
+			runs[id] = run{
+				id: id, keys: append(known.keys, key),
+				hasMarker:   known.hasMarker || key == r.getRunKey(id+markerSuffix),
+				hasManifest: known.hasManifest || key == r.getRunKey(id+manifestSuffix),
+			}
 		}
 	}
-	return runs, keys, err
+	return slices.SortedFunc(maps.Values(runs), func(left, right run) int { return cmp.Compare(left.id, right.id) }), err
 }
 
-// ListBackupIDs returns the IDs of the complete backups, oldest first.
-func (r Repository) ListBackupIDs(ctx context.Context) (ids []string, _ error) {
-	runs, _, err := r.listRuns(ctx)
+// ListBackupIDs returns the IDs of the backups, oldest first.
+func (r Repository) ListBackupIDs(ctx context.Context) ([]string, error) {
+	runs, err := r.listRuns(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.selectBackupIDs(ctx, runs)
+}
+
+func (r Repository) selectBackupIDs(ctx context.Context, runs []run) (ids []string, _ error) {
+	listObjects := sync.OnceValues(func() ([]objectName, error) { return r.listObjects(ctx) })
 	for _, run := range runs {
-		if run.isComplete {
+		if run.hasManifest && !run.hasMarker {
+			// A run that was pruned can still write its manifest.
+			m, err := r.readManifest(ctx, run.id+manifestSuffix)
+			if isUnusable(err) {
+				continue
+			}
+			stored, listErr := listObjects()
+			if err := cmp.Or(err, listErr); err != nil {
+				return nil, err
+			}
+			run.hasManifest = !slices.ContainsFunc(m.listObjects(), func(name objectName) bool {
+				_, exists := slices.BinarySearch(stored, name)
+				return !exists
+			})
+		}
+		if run.hasManifest {
 			ids = append(ids, run.id)
 		}
 	}
-	return ids, err
+	return ids, nil
 }
 
-// ListTasks returns the names of the tasks for which store has a complete run.
-func ListTasks(ctx context.Context, store objectstore.Store) (tasks []string, _ error) {
-	keys, err := store.List(ctx, "")
-	for _, key := range keys {
-		task, _, _ := strings.Cut(key, "/")
-		if key == (Repository{Task: task}).getRunKey(idPattern.FindString(path.Base(key))+manifestSuffix) {
-			tasks = append(tasks, task)
-		}
-	}
-	slices.Sort(tasks)
-	return slices.Compact(tasks), err
-}
+// isUnusable reports whether err is that of a damaged or deleted manifest or object.
+func isUnusable(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) }
 
-// listObjects omits the keys that no run has written.
+// listObjects returns the sorted names of the objects that runs have written.
 func (r Repository) listObjects(ctx context.Context) (names []objectName, _ error) {
 	keys, err := r.Store.List(ctx, r.getObjectKey(""))
 	for _, key := range keys {
-		if name := objectName(strings.TrimPrefix(key, r.getObjectKey(""))); idPattern.FindString(name.getWriter()) == name.getWriter() {
+		if name := objectName(strings.TrimPrefix(key, r.getObjectKey(""))); objectNamePattern.MatchString(string(name)) {
 			names = append(names, name)
 		}
 	}
+	slices.Sort(names)
 	return names, err
 }
 
 func (r Repository) writeManifest(ctx context.Context, name string, m manifest) error {
 	m.FormatVersion = formatVersion
-	var encoded bytes.Buffer
-	writer := gzip.NewWriter(&encoded)
-	if err := errors.Join(json.NewEncoder(writer).Encode(m), writer.Close()); err != nil {
-		return err
-	}
-	return r.putVerified(ctx, r.getRunKey(name), encoded.Bytes())
+	return writeDocument(ctx, r.Store, r.getRunKey(name), m)
 }
 
 func (r Repository) readManifest(ctx context.Context, name string) (m manifest, _ error) {
-	key := r.getRunKey(name)
-	data, err := r.Store.Get(ctx, key)
+	err := readDocument(ctx, r.Store, r.getRunKey(name), &m, &m.FormatVersion)
+	return m, err
+}
+
+// writeDocument stores document as JSON in gzip, which adds a checksum.
+func writeDocument(ctx context.Context, store objectstore.Store, key string, document any) error {
+	var encoded bytes.Buffer
+	writer := gzip.NewWriter(&encoded)
+	if err := errors.Join(json.NewEncoder(writer).Encode(document), writer.Close()); err != nil {
+		return err
+	}
+	return putVerified(ctx, store, key, encoded.Bytes())
+}
+
+// readDocument decodes the object with key into document, which has the field version.
+func readDocument(ctx context.Context, store objectstore.Store, key string, document any, version *int) error {
+	data, err := store.Get(ctx, key)
 	if err != nil {
-		return m, err
+		return err
 	}
 	reader, err := gzip.NewReader(bytes.NewReader(data))
 	if err == nil {
 		data, err = io.ReadAll(reader)
 	}
 	if err == nil {
-		err = json.Unmarshal(data, &m)
+		err = json.Unmarshal(data, document)
 	}
 	if err != nil {
-		return m, fmt.Errorf("%w: %s: %w", ErrDamaged, key, err)
+		return fmt.Errorf("%w: %s: %w", ErrDamaged, key, err)
 	}
-	if m.FormatVersion != formatVersion {
-		return m, fmt.Errorf("%s has format_version %d, but this release reads %d", key, m.FormatVersion, formatVersion)
+	if *version != formatVersion {
+		return fmt.Errorf("%s has format_version %d, but this release reads %d", key, *version, formatVersion)
 	}
-	return m, nil
+	return nil
 }
 
 // putVerified writes an object, and reads it back.
-func (r Repository) putVerified(ctx context.Context, key string, data []byte) error {
-	if err := r.Store.Put(ctx, key, data); err != nil {
-		return err
+func putVerified(ctx context.Context, store objectstore.Store, key string, data []byte) error {
+	if err := store.Put(ctx, key, data); err != nil {
+		return fmt.Errorf("%w %s: %w", ErrNotStored, key, err)
 	}
-	stored, err := r.Store.Get(ctx, key)
+	stored, err := store.Get(ctx, key)
 	if err == nil && !bytes.Equal(stored, data) {
 		err = fmt.Errorf("%w: %s differs from the bytes that were written", ErrDamaged, key)
 	}

@@ -74,6 +74,14 @@ func (s memoryStore) List(_ context.Context, prefix string) (keys []string, _ er
 	return keys, err
 }
 
+func (s memoryStore) ListRoot(ctx context.Context) ([]string, error) {
+	names, err := s.List(ctx, "")
+	for index, key := range names {
+		names[index] = strings.SplitAfter(key, "/")[0]
+	}
+	return slices.Compact(names), err
+}
+
 func (s memoryStore) copyObjects() memoryStore {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -95,13 +103,15 @@ func (s memoryStore) findKey(content string) string {
 type testTask struct {
 	version                uint64
 	clientKey              string
+	series                 Series
 	chunks, withheldChunks []string
 }
 
 func (task testTask) writeBackup(_ context.Context, knownDigests blob.Manifest, output io.Writer) error {
 	clients := []*ledgerpb.ClientEntry{{Key: []byte(task.clientKey)}}
 	records := []*backuppb.Record{{Kind: &backuppb.Record_Entries{Entries: &ledgerpb.Import{Clients: clients}}}}
-	state := &ledgerpb.CreateTask{Task: &ledgerpb.Task{}, Catalog: &ledgerpb.Catalog{Version: task.version}}
+	record := &ledgerpb.Task{Id: task.series.TaskID, OriginId: task.series.OriginID}
+	state := &ledgerpb.CreateTask{Task: record, Catalog: &ledgerpb.Catalog{Version: task.version}}
 	for index, chunk := range slices.Concat(task.chunks, task.withheldChunks) {
 		digest := blob.ComputeDigest([]byte(chunk))
 		state.Catalog.Seeds = append(state.Catalog.Seeds, &ledgerpb.Seed{Centroid: digest[:]})
@@ -187,11 +197,15 @@ func TestOverlappingAndCrashingRunsNeverDamageAKeptBackup(t *testing.T) {
 					return nil
 				}
 				runs.Go(func() {
+					// Some runs find the store full.
+					if (seed+task.version)%5 == 0 {
+						_, _ = process.getRepository().FreeSpace(t.Context(), Series{}, keepCount)
+					}
 					if result, err := process.getRepository().WriteBackup(t.Context(), task.writeBackup); err == nil {
 						mutex.Lock()
 						succeededIDs = slices.Sorted(slices.Values(append(succeededIDs, result.ID)))
 						mutex.Unlock()
-						_, _ = process.getRepository().Prune(t.Context(), keepCount)
+						_, _ = process.getRepository().Prune(t.Context(), Series{}, keepCount)
 					}
 				})
 				time.Sleep(time.Duration(1+(seed*7+task.version*13)%50) * time.Second)
@@ -209,7 +223,7 @@ func TestOverlappingAndCrashingRunsNeverDamageAKeptBackup(t *testing.T) {
 					expectedKeys[r.getObjectKey(name)] = true
 				}
 			}
-			require.Value(r.Prune(t.Context(), keepCount))
+			require.Value(r.Prune(t.Context(), Series{}, keepCount))
 			actual, expected := slices.Sorted(maps.Keys(store.objects)), slices.Sorted(maps.Keys(expectedKeys))
 			require.True(t, slices.Equal(actual, expected), "seed %d: the store has %v, expected %v", seed, actual, expected)
 		})
@@ -229,7 +243,7 @@ func TestDelayedDeletionMissesTheRunThatListedItsObject(t *testing.T) {
 	stalled.intercept = func(operation, key string) error {
 		if operation == "put" && strings.HasSuffix(key, markerSuffix) {
 			require.Value(store.getRepository().WriteBackup(t.Context(), testTask{chunks: []string{"chunk-b"}}.writeBackup))
-			_, err := pruner.getRepository().Prune(t.Context(), 1)
+			_, err := pruner.getRepository().Prune(t.Context(), Series{}, 1)
 			require.ErrorIs(t, err, io.ErrNoProgress)
 		}
 		return nil
@@ -282,7 +296,7 @@ func TestDamagedManifestIsNotCountedAsKept(t *testing.T) {
 	first, second := require.Value(r.WriteBackup(t.Context(), task.writeBackup)), require.Value(r.WriteBackup(t.Context(), task.writeBackup))
 	store.objects[r.getRunKey(second.ID+manifestSuffix)][40] ^= 1
 	require.Value(r.WriteBackup(t.Context(), task.writeBackup))
-	_, err := r.Prune(t.Context(), 2)
+	_, err := r.Prune(t.Context(), Series{}, 2)
 	require.ErrorIs(t, err, ErrDamaged)
 	require.NoError(t, checkBackup(r, first.ID, task))
 }
@@ -312,7 +326,7 @@ func TestErasedDataLeavesWithTheLastBackupThatPrecedesTheErasure(t *testing.T) {
 	require.Value(r.WriteBackup(t.Context(), testTask{clientKey: "personal", chunks: []string{"shared", "personal centroid"}}.writeBackup))
 	for count := 1; count <= keepCount; count++ {
 		require.Value(r.WriteBackup(t.Context(), testTask{clientKey: "other", chunks: []string{"shared"}}.writeBackup))
-		require.Value(r.Prune(t.Context(), keepCount))
+		require.Value(r.Prune(t.Context(), Series{}, keepCount))
 		key := store.findKey("personal")
 		require.True(t, (key == "") == (count == keepCount), "after %d later backups, the key with erased data is %q", count, key)
 	}
@@ -324,7 +338,7 @@ func TestRunThatWasPrunedMeanwhileFails(t *testing.T) {
 	stalled.intercept = func(operation, key string) error {
 		if operation == "put" && strings.HasSuffix(key, manifestSuffix) {
 			require.Value(store.getRepository().WriteBackup(t.Context(), task.writeBackup))
-			require.Value(store.getRepository().Prune(t.Context(), 1))
+			require.Value(store.getRepository().Prune(t.Context(), Series{}, 1))
 		}
 		return nil
 	}

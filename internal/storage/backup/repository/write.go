@@ -70,7 +70,7 @@ func (r Repository) WriteBackup(ctx context.Context, source Source) (Result, err
 		return Result{}, err
 	}
 	if _, err = w.Store.Get(ctx, w.getRunKey(w.manifest.ID+markerSuffix)); errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("run %s was pruned, since later runs have completed first", w.manifest.ID)
+		err = fmt.Errorf("run %s was pruned by a concurrent command", w.manifest.ID)
 	}
 	return Result{w.manifest.Summary, w.writtenByteCount.Load(), w.damagedObjectCount.Load()}, err
 }
@@ -90,7 +90,7 @@ func createID(runs []run) string {
 // startRun writes the marker, with the objects of the last complete run and those that later runs have written.
 // It returns those of them that can be chunks.
 func (w *writer) startRun(ctx context.Context) (chunks []objectName, _ error) {
-	runs, _, err := w.listRuns(ctx)
+	runs, err := w.listRuns(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,9 @@ func (w *writer) startRun(ctx context.Context) (chunks []objectName, _ error) {
 	pins, marker := map[string]manifest{}, manifest{}
 	for _, run := range slices.Backward(runs) {
 		var m manifest
-		if !run.isComplete {
+		if !run.hasMarker {
+			continue
+		} else if !run.hasManifest {
 			m.Chunks = slices.DeleteFunc(slices.Clone(stored), func(name objectName) bool { return name.getWriter() != run.id })
 		} else if m, err = w.readManifest(ctx, run.id+manifestSuffix); errors.Is(err, ErrDamaged) {
 			w.damagedObjectCount.Add(1)
@@ -111,17 +113,17 @@ func (w *writer) startRun(ctx context.Context) (chunks []objectName, _ error) {
 			return nil, err
 		}
 		pins[run.id], marker.Chunks = m, append(marker.Chunks, m.listObjects()...)
-		if run.isComplete {
+		if run.hasManifest {
 			break
 		}
 	}
 	if err := w.writeManifest(ctx, w.manifest.ID+markerSuffix, marker); err != nil {
 		return nil, err
 	}
-	if runs, _, err = w.listRuns(ctx); err != nil {
+	if runs, err = w.listRuns(ctx); err != nil {
 		return nil, err
 	}
-	for _, run := range runs {
+	for _, run := range slices.DeleteFunc(runs, func(listed run) bool { return !listed.hasMarker }) {
 		m := pins[run.id]
 		for _, name := range m.listObjects() {
 			if digest, isValid := name.parseDigest(); isValid {
@@ -211,7 +213,8 @@ func (w *writer) splitRecords(input io.Reader, addObject func([]byte) objectName
 			}
 			m.Chunks, m.ByteCount, w.isListed[digest] = append(m.Chunks, w.reusable[digest]), m.ByteCount+byteCount, true
 		case *backuppb.Record_State:
-			m.TaskID, m.Version = kind.State.Task.GetId(), kind.State.Catalog.GetVersion()
+			m.Series = Series{kind.State.Task.GetId(), kind.State.Task.GetOriginId()}
+			m.Version = kind.State.Catalog.GetVersion()
 			m.State = []objectName{addObject(protowire.AppendBytes(nil, encoded))}
 			return w.checkState(kind.State)
 		default:
@@ -252,7 +255,7 @@ func (w *writer) addObject(ctx context.Context, group *errgroup.Group, data []by
 			}
 		}
 		w.writtenByteCount.Add(int64(len(data)))
-		return w.putVerified(ctx, w.getObjectKey(name), data)
+		return putVerified(ctx, w.Store, w.getObjectKey(name), data)
 	})
 	return name
 }

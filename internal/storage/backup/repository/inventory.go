@@ -1,0 +1,187 @@
+package repository
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/storage/objectstore"
+)
+
+// inventoryKey is no valid name of a task.
+const inventoryKey = "acfl.inventory"
+
+// inventory tells a deleted task from a live one, and a lost backup from one that never existed. No backup depends on it.
+//
+// Each command replaces it without a lock. An outdated one is safe, since an entry says nothing about later backups.
+type inventory struct {
+	FormatVersion int                       `json:"format_version"`
+	Tasks         map[string]inventoryEntry `json:"tasks"`
+}
+
+type inventoryEntry struct {
+	// Series is that of the live task in the cluster with ClusterID. It is zero if the task was deleted.
+	Series    Series   `json:"series,omitzero"`
+	ClusterID string   `json:"cluster_id"`
+	BackupIDs []string `json:"backup_ids"`
+}
+
+// TaskBackups describes what a store has, or should have, under one name.
+type TaskBackups struct {
+	Repository
+	// IDs are those of ListBackupIDs. LostIDs are those of backups that were complete, and that no command has deleted.
+	IDs, LostIDs []string
+	// Latest describes the last of IDs, unless LatestErr says why that cannot stand for the task.
+	Latest    Summary
+	LatestErr error
+	// SkipReason is set if these are not the backups of a live task.
+	SkipReason string
+
+	runs    []run
+	listErr error
+}
+
+// Contents is the one reading of a store from which backups are listed, verified and restored.
+type Contents struct {
+	// Tasks is sorted by name.
+	Tasks []TaskBackups
+	// InventoryErr is set if the inventory is damaged, so that Tasks can lack a live task or have a deleted one.
+	InventoryErr error
+
+	inventory inventory
+}
+
+// ReadContents fails only if the store is unreadable. No directory's damage or content affects another's element of Tasks.
+func ReadContents(ctx context.Context, store objectstore.Store) (contents Contents, _ error) {
+	rootNames, err := store.ListRoot(ctx)
+	if err != nil {
+		return contents, err
+	}
+	// The inventory is read before the runs are listed, so it has no backup that is later than the listing.
+	if slices.Contains(rootNames, inventoryKey) {
+		var stored inventory
+		if err := readDocument(ctx, store, inventoryKey, &stored, &stored.FormatVersion); err == nil {
+			contents.inventory = stored
+		} else if contents.InventoryErr = err; !errors.Is(err, ErrDamaged) {
+			return contents, err
+		}
+	}
+	names := slices.Collect(maps.Keys(contents.inventory.Tasks))
+	for _, name := range rootNames {
+		if directory, isDirectory := strings.CutSuffix(name, "/"); isDirectory {
+			names = append(names, directory)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		task := TaskBackups{Repository: Repository{store, name}}
+		if task.runs, task.listErr = task.listRuns(ctx); task.listErr == nil {
+			task.IDs, task.listErr = task.selectBackupIDs(ctx, task.runs)
+		}
+		// Another program's directory, such as lost+found, can be unreadable.
+		isUnreadableTask := task.listErr != nil && api.ValidateTaskName(name) == nil
+		if len(task.runs) > 0 || isUnreadableTask || contents.inventory.Tasks[name].Series != (Series{}) {
+			contents.Tasks = append(contents.Tasks, task)
+		}
+	}
+	for index := range contents.Tasks {
+		contents.classifyTask(ctx, &contents.Tasks[index])
+	}
+	return contents, ctx.Err()
+}
+
+// FindTask returns nil if the store has nothing under name.
+func (c Contents) FindTask(name string) *TaskBackups {
+	if index := slices.IndexFunc(c.Tasks, func(task TaskBackups) bool { return task.Task == name }); index >= 0 {
+		return &c.Tasks[index]
+	}
+	return nil
+}
+
+// classifyTask sets the fields of task that follow from its latest manifest and the inventory.
+func (c Contents) classifyTask(ctx context.Context, task *TaskBackups) {
+	if task.LatestErr = task.listErr; task.listErr != nil {
+		return
+	}
+	entry, isRecorded := c.inventory.Tasks[task.Task]
+	latestID, recordedID := getLast(task.IDs), getLast(entry.BackupIDs)
+	isRecorded = isRecorded && latestID <= recordedID
+	for _, id := range entry.BackupIDs {
+		// A backup is deleted only after a later one is complete, and its marker first.
+		hasMarker := slices.ContainsFunc(task.runs, func(listed run) bool { return listed.id == id && listed.hasMarker })
+		if !slices.Contains(task.IDs, id) && (hasMarker || id > latestID) {
+			task.LostIDs = append(task.LostIDs, id)
+		}
+	}
+	var latest manifest
+	if latestID < recordedID {
+		task.LatestErr = fmt.Errorf("%w: its latest backup %s is missing", ErrDamaged, recordedID)
+	} else if latestID == "" {
+		task.LatestErr = errors.New("it has no complete backup")
+	} else {
+		latest, task.LatestErr = task.readManifest(ctx, latestID+manifestSuffix)
+	}
+	task.Latest = latest.Summary
+	task.Latest.Task, task.Latest.ID = task.Task, latestID
+	// A directory can be a copy of another, or a link to it.
+	isCopy := task.LatestErr == nil && latest.Task != task.Task
+	switch {
+	case isRecorded && entry.Series != Series{}:
+		if task.LatestErr == nil && latest.Series != entry.Series {
+			task.LatestErr = fmt.Errorf("it has no complete backup; %s is of an earlier task with its name", latestID)
+		}
+	case isCopy && (c.FindTask(latest.Task) != nil || c.inventory.Tasks != nil):
+		task.SkipReason = fmt.Sprintf("its directory has the backups of task %s", latest.Task)
+	case isRecorded:
+		task.SkipReason = "it was deleted before the last backup command"
+	case isCopy:
+		task.LatestErr = fmt.Errorf("its directory has the backups of task %s, and needs that name", latest.Task)
+	case latestID == "" && api.ValidateTaskName(task.Task) != nil:
+		task.SkipReason = "no task can have that name"
+	}
+}
+
+func getLast(ids []string) string {
+	if len(ids) == 0 {
+		return ""
+	}
+	return ids[len(ids)-1]
+}
+
+// WriteInventory records which tasks of the store are live, and that those in requestedNames should have a backup.
+// It calls listTasks after it has read the store, so a new task does not count as deleted.
+func WriteInventory(
+	ctx context.Context, store objectstore.Store, requestedNames []string, listTasks func(context.Context) (api.TaskList, error),
+) error {
+	contents, err := ReadContents(ctx, store)
+	// A new, empty cluster says nothing about the tasks of an earlier one.
+	if err != nil || len(requestedNames) == 0 && contents.inventory.Tasks == nil {
+		return err
+	}
+	list, err := listTasks(ctx)
+	if err != nil {
+		return err
+	}
+	next := inventory{formatVersion, map[string]inventoryEntry{}}
+	for _, task := range contents.Tasks {
+		entry := contents.inventory.Tasks[task.Task]
+		// Only the cluster that had a task can have deleted it. Another may still await its restore.
+		if cmp.Or(entry.ClusterID, list.ClusterID) == list.ClusterID {
+			entry = inventoryEntry{ClusterID: list.ClusterID}
+		}
+		if entry.BackupIDs = task.IDs; len(task.runs) > 0 {
+			next.Tasks[task.Task] = entry
+		}
+	}
+	for _, live := range list.Tasks {
+		if entry, isStored := next.Tasks[live.Name]; live.TaskID != "" && (isStored || slices.Contains(requestedNames, live.Name)) {
+			next.Tasks[live.Name] = inventoryEntry{Series{live.TaskID, live.OriginID}, list.ClusterID, entry.BackupIDs}
+		}
+	}
+	return writeDocument(ctx, store, inventoryKey, next)
+}

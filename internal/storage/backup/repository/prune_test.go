@@ -1,0 +1,81 @@
+package repository
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// limitedStore refuses an object that would exceed maxByteCount.
+type limitedStore struct {
+	memoryStore
+	maxByteCount int
+}
+
+func (s memoryStore) countBytes() (byteCount int) {
+	for _, data := range s.objects {
+		byteCount += len(data)
+	}
+	return byteCount
+}
+
+func (s limitedStore) Put(_ context.Context, key string, data []byte) error {
+	return s.runOperation("put", key, func() error {
+		if s.countBytes()+len(data) > s.maxByteCount {
+			return syscall.ENOSPC
+		}
+		s.objects[key] = slices.Clone(data)
+		return nil
+	})
+}
+
+func newLargeTask(version uint64) testTask {
+	task := testTask{version: version}
+	for index := range 4 {
+		task.chunks = append(task.chunks, fmt.Sprintf("version %d chunk %d%s", version, index, strings.Repeat(" ", 10_000)))
+	}
+	return task
+}
+
+func TestFreeSpaceDeletesFailedRunsAndKeepsAnIntactBackup(t *testing.T) {
+	store := newMemoryStore()
+	var ids []string
+	for version := range uint64(3) {
+		ids = append(ids, require.Value(store.getRepository().WriteBackup(t.Context(), newLargeTask(version).writeBackup)).ID)
+	}
+	r := Repository{limitedStore{store, store.countBytes() + 35_000}, api.DefaultTaskName}
+	_, err := r.WriteBackup(t.Context(), newLargeTask(3).writeBackup)
+	require.ErrorIs(t, err, ErrNotStored)
+
+	store.objects[store.findKey("version 2")][0] ^= 1
+	deletedIDs := require.Value(r.FreeSpace(t.Context(), Series{}, 1))
+	require.True(t, slices.Equal(deletedIDs, ids[:1]), "%v are deleted, expected the first of %v", deletedIDs, ids)
+	require.NoError(t, checkBackup(r, ids[1], newLargeTask(1)))
+	require.True(t, store.findKey("version 3") == "", "the failed run has left an object")
+	require.Value(r.WriteBackup(t.Context(), newLargeTask(4).writeBackup))
+}
+
+func TestPruningKeepsOtherSeriesAndBackupsWithoutAMarker(t *testing.T) {
+	store, tasks := newMemoryStore(), map[string]testTask{}
+	r, live := store.getRepository(), Series{"task", "origin"}
+	var ids []string
+	for version, series := range []Series{live, {"task", ""}, {"other", "origin"}, live, live, live} {
+		task := newLargeTask(uint64(version))
+		task.series = series
+		id := require.Value(r.WriteBackup(t.Context(), task.writeBackup)).ID
+		ids, tasks[id] = append(ids, id), task
+	}
+	delete(store.objects, r.getRunKey(ids[4]+markerSuffix))
+	require.Value(r.Prune(t.Context(), live, 2))
+	keptIDs := require.Value(r.ListBackupIDs(t.Context()))
+	require.True(t, slices.Equal(keptIDs, ids[1:]), "%v are kept, expected %v", keptIDs, ids[1:])
+	for _, id := range keptIDs {
+		require.NoError(t, checkBackup(r, id, tasks[id]))
+	}
+}
