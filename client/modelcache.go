@@ -14,7 +14,9 @@ const sharedModelCount = 128
 // modelCache finds decoded models by ETag, or by URL if they are not served. Its references are weak, so it holds only the models
 // that callers still use, and the latest one of each recently seen group.
 type modelCache struct {
-	byETag        sync.Map // string to weak.Pointer[Model]
+	// byETag maps a string to a weak.Pointer[Model]. It is a separate allocation, because the runtime keeps it reachable
+	// until each model's cleanup has run, and a model in latestByGroup would then never be collected.
+	byETag        *sync.Map
 	latestByGroup *lru.Cache[uint64, *Model]
 }
 
@@ -24,7 +26,7 @@ func newModelCache(sharesModels bool) *modelCache {
 		groupCount = sharedModelCount
 	}
 	latestByGroup, _ := lru.New[uint64, *Model](groupCount) // It fails only for a size below 1.
-	return &modelCache{latestByGroup: latestByGroup}
+	return &modelCache{byETag: &sync.Map{}, latestByGroup: latestByGroup}
 }
 
 func (m *modelCache) findModel(etag string) *Model {
@@ -50,6 +52,6 @@ func (m *modelCache) addWeakReference(model *Model) *Model {
 		return existing
 	}
 	m.byETag.Store(etag, pointer)
-	runtime.AddCleanup(model, func(etag string) { m.byETag.CompareAndDelete(etag, pointer) }, etag)
+	runtime.AddCleanup(model, func(byETag *sync.Map) { byETag.CompareAndDelete(etag, pointer) }, m.byETag)
 	return model
 }
