@@ -98,11 +98,9 @@ final class Round {
       // The update of an interrupted round is this round's upload.
       boolean isTraining = !reply.isDeferred() && !receipt.isPresent();
       float[] signature = isTraining ? learner.computeSignature() : null;
-      boolean mayHaveData = !isTraining || signature != null;
       // The cluster delays its releases for the reports of the devices that offer to evaluate.
-      isEvaluator = mayHaveData && !Double.isNaN(learner.evaluateModel(reference.model));
-      isDeciding =
-          mayHaveData && (!Double.isNaN(learner.computeLoss(reference.model)) || isEvaluator);
+      isEvaluator = !Double.isNaN(learner.evaluateModel(reference.model));
+      isDeciding = !Double.isNaN(learner.computeLoss(reference.model)) || isEvaluator;
       learner.setStep("download");
       return client.checkIn(
           signature, isEvaluator ? learner::evaluateModel : null, isDeciding, getIncumbentEntry());
