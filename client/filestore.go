@@ -165,11 +165,11 @@ func (s FileStore) loadModelFile() (*DeployedModel, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	length := len(content) - checksumBytes
-	if length < 0 || binary.LittleEndian.Uint64(content[length:]) != xxh3.Hash(content[:length]) {
+	body, isValid := cutChecksum(content)
+	if !isValid {
 		return nil, nil
 	}
-	file, err := tensor.Parse(content[:length])
+	file, err := tensor.Parse(body)
 	if err != nil {
 		return nil, fmt.Errorf("model file %s: %s", s.Path+modelSuffix, err.Error())
 	}
@@ -179,6 +179,15 @@ func (s FileStore) loadModelFile() (*DeployedModel, error) {
 	}
 	model.Excess, err = strconv.ParseFloat(file.Metadata["excess"], 64)
 	return model, err
+}
+
+// cutChecksum returns content without its last bytes, and whether those are the little-endian XXH3 of the others.
+func cutChecksum(content []byte) (body []byte, isValid bool) {
+	length := len(content) - checksumBytes
+	if length < 0 {
+		return nil, false
+	}
+	return content[:length], binary.LittleEndian.Uint64(content[length:]) == xxh3.Hash(content[:length])
 }
 
 // updateReserve holds disk space while an upload is pending, and frees it for the write that empties the outbox.

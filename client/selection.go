@@ -71,7 +71,8 @@ func SelectModel(ctx context.Context, options SelectOptions, computeLoss LossFun
 	if s.state, err = s.store.loadState(); err != nil {
 		return nil, err
 	}
-	if manifest.Sequence < s.state.Sequence {
+	// Sequences order the manifests of one directory, and of its mirrors.
+	if manifest.Sequence < s.state.Sequence && (manifest.TaskID == s.state.TaskID || options.BaseURL == s.state.BaseURL) {
 		err = s.loadModels(ctx)
 		return s.getSelection(), err
 	}
@@ -130,7 +131,7 @@ func (s *selector) adoptManifest(ctx context.Context, manifest *api.Manifest) er
 			s.store.deleteFile(incumbent.Model)
 		}
 	}
-	state.TaskID, state.Sequence = manifest.TaskID, manifest.Sequence
+	state.BaseURL, state.TaskID, state.Sequence = s.options.BaseURL, manifest.TaskID, manifest.Sequence
 	state.Tensors, state.Initial, state.Frozen = manifest.Tensors, manifest.Initial, manifest.Frozen
 	if err := s.loadModels(ctx); err != nil || !isNew {
 		return err

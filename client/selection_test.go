@@ -206,3 +206,24 @@ func TestSelectedModelStaysWithinOnePercentOfEveryEarlierOne(t *testing.T) {
 		}
 	})
 }
+
+func TestSelectionWithoutChecksumOpensWhole(t *testing.T) {
+	// Release 0.4.0 wrote this file.
+	state := require.Value(selectionStore{"testdata/0.4.0"}.loadState())
+	require.True(t, state.TaskID == "task" && state.Sequence == 2 && state.Incumbent.ID == 1 && len(state.Tried) > 0,
+		"the state is %+v, expected group 1 at sequence 2", state)
+}
+
+func TestEveryBitFlipInSelectionIsDetected(t *testing.T) {
+	store := selectionStore{t.TempDir()}
+	require.NoError(t, store.saveState(selectionState{TaskID: "task", Sequence: 17, Tried: []string{"3"}}))
+	require.True(t, require.Value(store.loadState()).Sequence == 17, "the stored sequence differs")
+	path := filepath.Join(store.directory, selectionFileName)
+	content := require.Value(os.ReadFile(path))
+	for offset := range content {
+		content[offset] ^= 2
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		require.True(t, require.Value(store.loadState()).TaskID == "", "a bit flip at offset %d was not detected", offset)
+		content[offset] ^= 2
+	}
+}

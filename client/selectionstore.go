@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"github.com/zeebo/xxh3"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/atomicfile"
@@ -26,6 +28,8 @@ const (
 
 // selectionState is what SelectModel keeps between calls. The files that it names are stored before it.
 type selectionState struct {
+	// BaseURL has served the latest manifest.
+	BaseURL string `json:"base_url,omitempty"`
 	// These are the fields of the latest manifest.
 	TaskID   string             `json:"task_id"`
 	Sequence uint64             `json:"sequence"`
@@ -55,6 +59,7 @@ func (s *selectionState) listFiles() []string {
 }
 
 // selectionStore is a directory with a selectionState, and published files under their own names.
+// The state's file has its JSON, and the XXH3 of that, little-endian. That of release 0.4.0 has only the JSON.
 type selectionStore struct{ directory string }
 
 // lockDirectory waits for other users of the directory, which can be an app and its keyboard extension.
@@ -77,6 +82,10 @@ func (s selectionStore) loadState() (state selectionState, _ error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return state, err
 	}
+	// JSON that is followed by a wrong checksum is invalid.
+	if body, isValid := cutChecksum(content); isValid {
+		content = body
+	}
 	if json.Unmarshal(content, &state) != nil {
 		return selectionState{}, nil
 	}
@@ -87,7 +96,7 @@ func (s selectionStore) loadState() (state selectionState, _ error) {
 func (s selectionStore) saveState(state selectionState) error {
 	content, err := json.Marshal(state)
 	if err == nil {
-		err = s.writeFile(selectionFileName, content)
+		err = s.writeFile(selectionFileName, binary.LittleEndian.AppendUint64(content, xxh3.Hash(content)))
 	}
 	if err != nil {
 		return err

@@ -2,11 +2,13 @@ package client
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 
 	"github.com/gofrs/flock"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // State is what a Client keeps across restarts. Losing it costs at most the pending upload, the deployed model and
@@ -93,13 +95,17 @@ func (c *Client) openStore() (err error) {
 		c.state.AskAfter = stored.AskAfter
 	}
 	c.state.LastSequence = stored.LastSequence
-	if model := stored.Deployed; model != nil && model.TaskID == c.state.TaskID {
-		if err := c.cluster.validateParameters(model.Parameters); err != nil {
-			return fmt.Errorf("load client state: deployed model: %s", err.Error())
-		}
+	if model := stored.Deployed; model != nil && model.TaskID == c.state.TaskID && c.cluster.isDeployable(model.Parameters) {
 		c.state.Deployed, c.savedModel, c.state.RefreshedAt = model, model, stored.RefreshedAt
 	}
 	return nil
+}
+
+// isDeployable reports whether parameters could be a download: the task's trainable tensors, with any finite values.
+func (c *Cluster) isDeployable(parameters Parameters) bool {
+	return maps.EqualFunc(parameters, c.reference.Parameters, func(values, reference []float32) bool {
+		return len(values) == len(reference) && tensor.IsFinite(values)
+	})
 }
 
 // saveState is for a change that must be durable before it takes effect. After an error c.state is unchanged.

@@ -72,6 +72,8 @@ var suites = map[string]struct {
 		"personal_model":       checkPersonalModel,
 		"deferred_withdrawal":  checkWithdrawalInDeferral,
 		"offline_round":        checkOfflineRound,
+		"held_out_data_only":   checkDeviceRuleWithoutTrainingData,
+		"diverged_model":       checkDivergedModel,
 	}},
 	"foreign_task": {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{
 		"foreign_body":  checkForeignBody,

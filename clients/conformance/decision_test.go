@@ -141,6 +141,36 @@ func checkDeviceRule(_ *testing.T, d *device) {
 	g.requireDecision("served", -5, 0, math.NaN())
 }
 
+// checkDeviceRuleWithoutTrainingData requires that held-out data alone rejects a bad offer.
+func checkDeviceRuleWithoutTrainingData(t *testing.T, d *device) {
+	g := newRegistry(d)
+	// The loss of the command paced is lowest where w[0] is 0.
+	bestOffset := -g.initialValue
+	for _, step := range []struct {
+		offset, expectedOffset float64
+		expectedSource         string
+	}{{3, 0, "initial"}, {bestOffset, bestOffset, "served"}, {3, bestOffset, "incumbent"}} {
+		g.offerModel(fmt.Sprint(step.offset))
+		r := d.runPacedRound("no_data top_1 1")
+		require.True(t, r.source == step.expectedSource, "the round is %+v, expected the source %s", r, step.expectedSource)
+		g.requireModelAfterRestart(step.expectedOffset)
+	}
+}
+
+// checkDivergedModel requires that a stored model beyond the limit of an update opens again, and can be withdrawn.
+func checkDivergedModel(t *testing.T, d *device) {
+	g := newRegistry(d)
+	g.offerModel("1e9")
+	d.injectFaults(kindAsk, deferRequest(api.DeferralGroup))
+	d.sendCommand("decide NaN 0")
+	reply := d.readReply()
+	require.True(t, strings.HasPrefix(reply, "deployed served"), "the reply is %q, expected the unchecked offer", reply)
+	d.killDriver()
+	g.offerModel("1", api.HeaderWithdrawn, api.HeaderTrue)
+	g.requireDecision("served", 1, 0, 1)
+	g.requireCheckInHeader(api.HeaderIncumbent, "1e9")
+}
+
 // checkWithdrawalInDeferral withdraws the model in a reply after which the device may send no check-in.
 func checkWithdrawalInDeferral(_ *testing.T, d *device) {
 	g := newRegistry(d)

@@ -20,6 +20,7 @@ func init() {
 		"candidates": checkCandidates, "device_rule": checkSelectionRule, "older_manifest": checkOlderManifest,
 		"withdrawal": checkWithdrawal, "no_data": checkSelectionWithoutData, "invalid_files": checkInvalidFiles,
 		"frozen_tensors": checkPublishedFrozenTensors, "other_language": checkOtherLanguage, "wrong_url": checkWrongURL,
+		"other_directory": checkOtherDirectory, "damaged_state": checkDamagedSelection,
 	} {
 		suites["constant_model"].scenarios["selection_"+name] = func(_ *testing.T, d *device) { check(startStaticHost(d)) }
 	}
@@ -31,10 +32,12 @@ type staticHost struct {
 	*device
 	directory string
 	manifest  api.Manifest
+	// path is the last segment of the base URL. Every value serves directory.
+	path string
 }
 
 func startStaticHost(d *device) *staticHost {
-	h := &staticHost{device: d, directory: d.t.TempDir()}
+	h := &staticHost{device: d, directory: d.t.TempDir(), path: "published"}
 	require.NoError(d.t, os.Mkdir(filepath.Join(h.directory, api.ModelDirectoryName), 0o700))
 	h.manifest = api.Manifest{
 		FormatVersion: api.ManifestFormatVersion, TaskID: "first", Initial: h.writeModel(0),
@@ -42,12 +45,13 @@ func startStaticHost(d *device) *staticHost {
 		Groups:  []api.PublishedGroup{}, Successors: map[uint64]uint64{},
 		Locales: map[string][]uint64{"": {}}, Withdrawals: []api.Withdrawal{},
 	}
-	files := http.StripPrefix("/published", http.FileServer(http.Dir(h.directory)))
+	files := http.FileServer(http.Dir(h.directory))
 	d.injectPersistentFault(kindDownload, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 		if request := fmt.Sprint(r.URL, r.Header); strings.Contains(request, "Authorization") || strings.Contains(request, "Acfl-") {
 			d.t.Errorf("the request %s has a token or a header of the API", request)
 		}
-		files.ServeHTTP(w, r)
+		path, _, _ := strings.Cut(r.URL.Path[1:], "/")
+		http.StripPrefix("/"+path, files).ServeHTTP(w, r)
 	})
 	d.t.Cleanup(func() { d.requireMaxAttemptCount(kindCheckIn, 0) })
 	return h
@@ -85,7 +89,7 @@ func (h *staticHost) writeManifest(body []byte) {
 }
 
 func (h *staticHost) formatCommand(target string) string {
-	return fmt.Sprintf("select %s/published %s", h.URL, target)
+	return fmt.Sprintf("select %s/%s %s", h.URL, h.path, target)
 }
 
 // requireSelection selects the model that is nearest to target. expected is "SOURCE GROUP VALUE CALL_COUNT".
@@ -189,6 +193,45 @@ func checkOlderManifest(h *staticHost) {
 	h.manifest.TaskID = "second"
 	h.publishModels(0.5)
 	h.requireSelection("2", "served 1 0.50 2")
+	// A cache can still hold that task's manifest.
+	h.killDriver()
+	h.writeManifest(older)
+	h.requireSelection("2", "incumbent 1 0.50 0")
+}
+
+// checkOtherDirectory changes the base URL, first to a mirror that lags, and then to another task with a lower sequence.
+func checkOtherDirectory(h *staticHost) {
+	h.manifest.Sequence = 100
+	h.publishModels(1)
+	h.requireSelection("2", "served 1 1.00 2")
+	h.path, h.manifest.Sequence = "mirror", 50
+	h.publishModels(2)
+	h.requireSelection("2", "incumbent 1 1.00 0")
+	h.path, h.manifest.TaskID = "second", "second"
+	h.publishModels(0.5)
+	h.requireSelection("2", "served 1 0.50 2")
+	h.requireStoredModel("incumbent 1 0.50")
+}
+
+// checkDamagedSelection raises the stored sequence by one bit, and requires that a withdrawal still takes effect.
+func checkDamagedSelection(h *staticHost) {
+	h.manifest.Sequence = 1234566
+	h.publishModels(2)
+	h.requireSelection("2", "served 1 2.00 2")
+	h.killDriver()
+	damagedCount := 0
+	require.NoError(h.t, filepath.WalkDir(h.stateDirectory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content := string(require.Value(os.ReadFile(path)))
+		damagedCount += strings.Count(content, "1234567")
+		return os.WriteFile(path, []byte(strings.ReplaceAll(content, "1234567", "3234567")), 0o600)
+	}))
+	require.True(h.t, damagedCount > 0, "no file has the sequence")
+	h.manifest.Withdrawals = []api.Withdrawal{{After: "e", Last: h.manifest.Groups[0].Entry}}
+	h.publishModels(1)
+	h.requireSelection("2", "served 1 1.00 2")
 }
 
 func checkWithdrawal(h *staticHost) {

@@ -4,6 +4,7 @@ docs/delivery.md has the manifest and the steps. The state file has the bodies i
 incumbent, whose fingerprints are their SHA-256, and these rows:
 
     manifest     the newest manifest that the device has seen
+    base_url     the URL that has served it; release 0.4.0 did not store it
     incumbent    JSON of the incumbent's group, entry, sha256 and excess; absent without one
     tried        JSON list of the SHA-256 of the candidates of the last decision, and of the
                  decimal IDs of the groups of other locales that it or an earlier one has tried
@@ -11,10 +12,11 @@ incumbent, whose fingerprints are their SHA-256, and these rows:
 
 import hashlib
 import json
+import logging
 import math
 import os
 from collections.abc import Mapping
-from contextlib import closing
+from contextlib import ExitStack, closing, suppress
 from dataclasses import asdict, dataclass, field, replace
 
 from acfl._cache import Cache
@@ -29,11 +31,13 @@ from acfl._manifest import File, Group, Manifest
 from acfl._parameters import copy_parameters, share_large_arrays
 from acfl._safetensors import decode_tensors
 from acfl._schema import decode_model
-from acfl._state import State
+from acfl._state import ChecksumError, State
 
 # The state file's client_id, which keeps a Client from opening it.
 _OWNER = "(select_model)"
 _REQUEST_TIMEOUT_SECONDS = 15.0
+
+_logger = logging.getLogger("acfl")
 
 
 @dataclass(frozen=True)
@@ -88,7 +92,7 @@ def select_model(
     connection = Connection(
         [base_url], None, ca_file, _REQUEST_TIMEOUT_SECONDS, retry_timeout, is_static_host=True
     )
-    with closing(connection), closing(State(state_file)) as state:
+    with closing(connection), closing(_open_state(state_file)) as state:
         store = _Store(state, connection, external_tensors or {})
         manifest = connection.send_request(
             "GET",
@@ -97,10 +101,16 @@ def select_model(
             {"Cache-Control": "no-cache"},
         )
         stored = store.read_manifest()
-        # The edges of a CDN lag, so an older manifest is no error.
-        if stored is not None and manifest.sequence < stored.sequence:
+        # The edges of a CDN lag, so an older manifest is no error. Sequences order the manifests
+        # of one directory, and of its mirrors.
+        if (
+            stored is not None
+            and manifest.sequence < stored.sequence
+            and (manifest.task_id == stored.task_id or base_url == store.base_url)
+        ):
             store.load_bodies(stored)
         else:
+            store.base_url = base_url
             if stored is not None and stored.task_id == manifest.task_id:
                 store.apply_withdrawals(manifest)
             store.load_bodies(manifest)
@@ -115,12 +125,32 @@ def load_selected_model(
     """Return the last choice of select_model, or None before the first. It uses no network."""
     if not os.path.exists(state_file):
         return None
-    with closing(State(state_file)) as state:
+    with closing(_open_state(state_file)) as state:
         store = _Store(state, None, external_tensors or {})
         if (manifest := store.read_manifest()) is None:
             return None
         store.load_bodies(manifest)
         return store.build_result()
+
+
+def _open_state(state_file: str | os.PathLike[str]) -> State:
+    """Replace a damaged file by an empty one, since the static host can restore all of it."""
+    try:
+        with ExitStack() as stack:
+            state = stack.enter_context(closing(State(state_file)))
+            if (owner := state.get_value("client_id", _OWNER)) != _OWNER:
+                raise AcflError(
+                    f"state_file belongs to client {owner!r}; select_model needs its own"
+                )
+            for key in ("manifest", "base_url", "incumbent", "tried"):
+                state.get_value(key)
+            stack.pop_all()
+        return state
+    except ChecksumError:
+        _logger.warning("discarding the damaged state_file %s", state_file)
+    with suppress(OSError):
+        os.truncate(state_file, 0)
+    return State(state_file)
 
 
 def _decide_model(
@@ -169,12 +199,11 @@ class _Store:
     def __init__(
         self, state: State, connection: Connection | None, external_tensors: ExternalTensors
     ) -> None:
-        if (owner := state.get_value("client_id", _OWNER)) != _OWNER:
-            raise AcflError(f"state_file belongs to client {owner!r}; select_model needs its own")
         self._state, self._cache = state, Cache(state, "")
         self._connection, self._external_tensors = connection, external_tensors
         self._source: ModelSource = "incumbent"
         self._frozen: Parameters = {}
+        self.base_url: str | None = state.get_value("base_url")
         self.bodies: dict[str, bytes] = {}
         self.incumbent: _Incumbent | None = None
         self.tried: list[str] = json.loads(state.get_value("tried", "[]"))
@@ -237,6 +266,7 @@ class _Store:
         values = {
             "client_id": _OWNER,
             "manifest": self.manifest.text,
+            "base_url": self.base_url,
             "incumbent": json.dumps(asdict(incumbent)) if incumbent else None,
             "tried": json.dumps(tried),
         }

@@ -54,7 +54,7 @@ _logger = logging.getLogger("acfl")
 
 
 class ChecksumError(AcflError):
-    """A stored value differs from the one that was written."""
+    """A stored value or page differs from the one that was written."""
 
 
 class State:
@@ -89,7 +89,9 @@ class State:
             self._initialize(page_bytes)
         except (sqlite3.Error, UnicodeDecodeError, AcflError) as error:
             self.close()
-            raise AcflError(f"cannot open state_file {path}: {error}") from error
+            is_corrupt = isinstance(error, ChecksumError | UnicodeDecodeError)
+            error_type = ChecksumError if is_corrupt or "malformed" in str(error) else AcflError
+            raise error_type(f"cannot open state_file {path}: {error}") from error
         if self._tombstone_path is not None and self._tombstone_path.exists():
             self._pending_values |= dict.fromkeys(_MODEL_KEYS)
 
@@ -113,7 +115,7 @@ class State:
             raise AcflError(f"its format version is {version}, expected {_FORMAT_VERSION}")
         # A checksum cannot reveal a row that a damaged page or index hides.
         if self._database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
-            raise AcflError(f"it is corrupt; {_REPAIR_ADVICE}")
+            raise ChecksumError(f"it is corrupt; {_REPAIR_ADVICE}")
         if version < 1:
             self._database.execute("CREATE TABLE state (key TEXT PRIMARY KEY, value NOT NULL)")
         if version < 2:

@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -27,6 +28,7 @@ public final class ModelSelector implements Closeable {
   private final SelectionStore store;
   private final FrozenTensors frozenTensors;
   private final Locale locale;
+  private final String baseUrls;
   private int maxCandidateCount = 4;
 
   /**
@@ -38,6 +40,7 @@ public final class ModelSelector implements Closeable {
   public ModelSelector(Path stateDirectory, Options options) throws IOException {
     sender = new Sender(options.copyForStaticHost()).limitAttempts(ATTEMPTS_PER_ENDPOINT * options.endpoints.size());
     locale = options.locale;
+    baseUrls = String.join(",", options.endpoints);
     frozenTensors = new FrozenTensors(options.externalTensors);
     directory = new StateDirectory(stateDirectory);
     store = new SelectionStore(directory, sender);
@@ -61,7 +64,7 @@ public final class ModelSelector implements Closeable {
       Manifest manifest = downloadManifest();
       State stored = store.loadState();
       // The edges of a CDN lag, so an older manifest is no error.
-      boolean isOlder = stored != null && manifest.sequence < stored.manifest().sequence;
+      boolean isOlder = stored != null && stored.isNewerThan(baseUrls, manifest);
       if (stored != null && !isOlder && stored.isWithdrawnBy(manifest)) {
         store.deleteIncumbent(stored);
       }
@@ -144,7 +147,8 @@ public final class ModelSelector implements Closeable {
               && stored.manifest().task.id().equals(manifest.task.id())
               && !stored.isWithdrawnBy(manifest)
               && (incumbent == null || store.findBody(incumbent.model()) != null);
-      state = isValid ? new State(manifest, incumbent, stored.excess(), stored.tried()) : State.createInitial(manifest);
+      String urls = stored != null && Arrays.equals(manifest.body, stored.manifest().body) ? stored.baseUrls() : baseUrls;
+      state = isValid ? new State(urls, manifest, incumbent, stored.excess(), stored.tried()) : State.createInitial(urls, manifest);
     }
 
     PublishedModel getStoredModel() throws IOException {
@@ -163,7 +167,7 @@ public final class ModelSelector implements Closeable {
       if (!Double.isFinite(losses.get(ModelSource.INITIAL))) {
         Manifest.Group first = candidates.groups().get(0);
         ModelSource source = isIncumbent(first) ? ModelSource.INCUMBENT : ModelSource.SERVED;
-        return deployModel(new State(manifest, first, 1, Collections.emptyList()), source);
+        return deployModel(state.replaceChoice(first, 1, Collections.emptyList()), source);
       }
       double incumbentLoss = incumbent == null ? Double.NaN : computeLoss(lossFunction, incumbent, ModelSource.INCUMBENT);
       losses.put(ModelSource.INCUMBENT, incumbentLoss);
@@ -182,7 +186,7 @@ public final class ModelSelector implements Closeable {
       DeviceRule rule = DeviceRule.selectModel(losses, state.excess());
       Manifest.Group selected =
           rule.source() == ModelSource.SERVED ? offer : rule.source() == ModelSource.INCUMBENT ? incumbent : null;
-      return deployModel(new State(manifest, selected, rule.excess(), candidates.tried()), rule.source());
+      return deployModel(state.replaceChoice(selected, rule.excess(), candidates.tried()), rule.source());
     }
 
     private boolean isTried(Manifest.Group group) {

@@ -20,13 +20,23 @@ record SelectionStore(StateDirectory directory, Sender sender) {
   private static final String DOWNLOAD_PREFIX = "published-";
 
   /**
+   * @param baseUrls the endpoints that have served manifest. Release 0.4.0 did not store them.
    * @param incumbent null for the initial model
    * @param tried the digests of the models that the last selection has compared, and the decimal
    *     IDs of the groups of other locales that it or an earlier one has
    */
-  record State(Manifest manifest, Manifest.Group incumbent, double excess, List<String> tried) {
-    static State createInitial(Manifest manifest) {
-      return new State(manifest, null, 1, Collections.emptyList());
+  record State(String baseUrls, Manifest manifest, Manifest.Group incumbent, double excess, List<String> tried) {
+    static State createInitial(String baseUrls, Manifest manifest) {
+      return new State(baseUrls, manifest, null, 1, Collections.emptyList());
+    }
+
+    State replaceChoice(Manifest.Group nextIncumbent, double nextExcess, List<String> nextTried) {
+      return new State(baseUrls, manifest, nextIncumbent, nextExcess, nextTried);
+    }
+
+    /** Sequences order the manifests of one directory, and of its mirrors. */
+    boolean isNewerThan(String otherUrls, Manifest other) {
+      return other.sequence < manifest.sequence && (other.task.id().equals(manifest.task.id()) || otherUrls.equals(baseUrls));
     }
 
     boolean isWithdrawnBy(Manifest next) throws InvalidDataException {
@@ -48,6 +58,7 @@ record SelectionStore(StateDirectory directory, Sender sender) {
     }
     JsonObject json = Json.parseObject(Bytes.sliceBuffer(body, 0, lineEnd));
     return new State(
+        json.hasField("base_urls") ? json.getField("base_urls", String.class) : "",
         new Manifest(Bytes.sliceBuffer(body, lineEnd + 1, body.limit())),
         json.hasField("incumbent") ? Manifest.Group.parseJson(json.getObject("incumbent")) : null,
         json.getField("excess", Number.class).doubleValue(),
@@ -59,7 +70,8 @@ record SelectionStore(StateDirectory directory, Sender sender) {
     var tried = new StringJoiner(",", "[", "]");
     state.tried.forEach(item -> tried.add(Json.quoteString(item)));
     String incumbent = state.incumbent == null ? "null" : state.incumbent.encodeJson();
-    String line = "{\"incumbent\":" + incumbent + ",\"excess\":" + state.excess + ",\"tried\":" + tried + "}\n";
+    String line = "{\"base_urls\":" + Json.quoteString(state.baseUrls) + ",\"incumbent\":" + incumbent
+        + ",\"excess\":" + state.excess + ",\"tried\":" + tried + "}\n";
     byte[] lineBytes = line.getBytes(StandardCharsets.UTF_8);
     byte[] body = Bytes.allocateBuffer(lineBytes.length + state.manifest.body.length)
         .put(lineBytes).put(state.manifest.body).array();
