@@ -30,6 +30,8 @@ class Deployment:
     entry: str
     parameters: Parameters = field(repr=False)
     excess: float = 1.0
+    # False for a model that release 0.4.0 has stored, which can lack the device's statistics.
+    _is_exact: bool = field(default=True, repr=False, compare=False)
 
 
 def load_deployment(state_file: str | os.PathLike[str]) -> Deployment | None:
@@ -65,7 +67,9 @@ def read_deployment(cache: Cache, frozen: Parameters) -> Deployment | None:
     if missing_names := set(names.values()).difference(tensors, external_names):
         raise AcflError(f"state_file lacks the frozen tensors {sorted(missing_names)}; run a round")
     parameters = {alias: tensors[name] for alias, name in names.items() if name in tensors}
-    return Deployment("incumbent", entry, parameters, float(metadata["excess"]))
+    return Deployment(
+        "incumbent", entry, parameters, float(metadata["excess"]), "exact" in metadata
+    )
 
 
 def write_deployment(cache: Cache, task: Task, frozen: Parameters, deployment: Deployment) -> None:
@@ -78,6 +82,8 @@ def write_deployment(cache: Cache, task: Task, frozen: Parameters, deployment: D
     }
     names = {name: item.name for item in task.tensors for name in (item.name, *item.aliases)}
     metadata = {"names": json.dumps(names), "excess": repr(deployment.excess)}
+    if deployment._is_exact:
+        metadata["exact"] = "1"
     if external_names := [schema.name for schema in task.tensors if schema.sha256]:
         metadata["external"] = json.dumps(external_names)
     cache.save_body("deployment", encode_tensors(tensors, metadata), deployment.entry)

@@ -6,7 +6,7 @@ from typing import Any
 
 from acfl._autocast import disable_autocast_cache
 from acfl._encoding import Parameters
-from acfl._learner import Learner, evaluate_copy, train_copy
+from acfl._learner import Learner, adapt_model, evaluate_copy, train_copy, use_exact_models
 from acfl._parameters import copy_parameters, interpolate_parameters
 
 # A learning rate that suits the mean of many updates can overfit one device in a single pass.
@@ -30,6 +30,7 @@ class PersonalModel:
 
 
 @disable_autocast_cache()
+@use_exact_models()
 def fine_tune(
     learner: Learner, parameters: Parameters, config: Any = None, *, max_pass_count: int = 10
 ) -> PersonalModel:
@@ -77,6 +78,7 @@ def _run_pass(learner: Learner, start: PersonalModel, config: Any) -> PersonalMo
         candidate: Parameters = trained
         if fraction < 1:
             candidate = interpolate_parameters(start.parameters, trained, fraction)
+        candidate = adapt_model(learner, candidate)
         loss = evaluate_copy(learner.evaluate, candidate, config)
         if loss is not None and -math.inf < loss < best_loss:
             best, best_loss = PersonalModel(loss, start.pass_count + 1, candidate), loss

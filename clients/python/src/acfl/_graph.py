@@ -148,9 +148,10 @@ class GraphLearner(BatchLearner):
             ):
                 # The gradient's array becomes the new tensor, so a step allocates nothing.
                 for name, values in select_prefix(outputs, GRADIENT_PREFIX).items():
-                    values *= np.float32(-learning_rate / example_count)
-                    values += trained[name]
-                    trained[name] = values
+                    if name not in self._constant_names:
+                        values *= np.float32(-learning_rate / example_count)
+                        values += trained[name]
+                        trained[name] = values
                 total_count += example_count
         # The names of a tied weight share one array.
         replacements = {

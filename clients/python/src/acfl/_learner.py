@@ -1,8 +1,9 @@
 """The interface of a device's model and data, and the calls that isolate its memory."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Collection, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextvars import ContextVar
 from typing import Any
 
 from acfl._autocast import disable_autocast_cache
@@ -12,6 +13,7 @@ from acfl._parameters import isolate_parameters
 from acfl._report import Metrics
 from acfl._safetensors import convert_array
 from acfl._signature import Reference, Signature
+from acfl._task import Task
 
 
 class Learner(ABC):
@@ -24,6 +26,10 @@ class Learner(ABC):
     _estimates_statistics = False
     # The latest config, for a learner whose load_model needs one.
     _last_config: Any = None
+    # The tensors that the task of the latest round freezes, apart from the local ones.
+    _constant_names: Collection[str] = frozenset()
+    # Those of them that the application ships.
+    _external_names: Collection[str] = frozenset()
 
     @abstractmethod
     def compute_signature(self, reference: Reference, config: Any) -> Signature | None:
@@ -94,13 +100,52 @@ class Learner(ABC):
     def load_model(self, parameters: Parameters) -> None:  # noqa: B027
         """Receive the model that the device should use until the next round."""
 
+    def _estimate_buffers(self, parameters: Parameters) -> Parameters:
+        """Return the tensors that the learner derives from the others and from its data."""
+        return {}
+
+    def _needs_data_for_statistics(self, task: Task) -> bool:
+        """Report whether a served model lacks running statistics that match its weights."""
+        return False
+
+    def _recall_external_tensors(self, task: Task) -> ExternalTensors:
+        """Return the original values of the external tensors that a round has changed."""
+        return {}
+
+    def _retain_external_tensors(self, task: Task, originals: Parameters) -> None:  # noqa: B027
+        """Keep the result of _recall_external_tensors, at the end of a round."""
+
+
+uses_exact_models = ContextVar("uses_exact_models", default=False)
+"""While it is set, a learner evaluates and loads the given tensors, and estimates none of them."""
+
+
+@contextmanager
+def use_exact_models() -> Iterator[None]:
+    """Make each loss that of the caller's tensors, also if another learner wraps the evaluator."""
+    token = uses_exact_models.set(True)
+    try:
+        yield
+    finally:
+        uses_exact_models.reset(token)
+
+
+def adapt_model(learner: Learner, parameters: Parameters) -> Parameters:
+    """Return parameters with the device's own running statistics."""
+    buffers = learner._estimate_buffers(parameters)
+    return {**parameters, **buffers} if buffers else parameters
+
 
 # A read-only flag would not replace these copies, because torch.from_numpy ignores it.
 def train_copy(learner: Learner, parameters: Parameters, config: Any) -> tuple[Parameters, int]:
-    """Call learner.train. Neither parameters nor the result shares memory with learner."""
+    """Call learner.train, and discard any change of a frozen tensor.
+
+    Neither parameters nor the result shares memory with learner.
+    """
     trained, example_count = learner.train(isolate_parameters(learner.train, parameters), config)
-    arrays = {name: convert_array(name, values) for name, values in trained.items()}
-    return isolate_parameters(learner.train, arrays), example_count
+    constants = {name: parameters[name] for name in parameters if name in learner._constant_names}
+    arrays = {name: convert_array(name, trained[name]) for name in trained if name not in constants}
+    return {**isolate_parameters(learner.train, arrays), **constants}, example_count
 
 
 @disable_autocast_cache()

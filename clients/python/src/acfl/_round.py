@@ -18,13 +18,19 @@ from acfl._deployment import INITIAL_ENTRY, Deployment
 from acfl._encoding import Parameters
 from acfl._errors import AcflError, RefusedError
 from acfl._evaluation import LossCache
-from acfl._learner import Learner, evaluate_copy, train_copy
+from acfl._learner import Learner, adapt_model, evaluate_copy, train_copy, use_exact_models
 from acfl._local_tensors import LocalTensors
 from acfl._outbox import Receipt
 from acfl._pacing import Answer
-from acfl._parameters import copy_parameters, is_read_only, isolate_parameters, mark_read_only
+from acfl._parameters import (
+    are_models_equal,
+    copy_parameters,
+    is_read_only,
+    isolate_parameters,
+    mark_read_only,
+)
 from acfl._report import Report
-from acfl._selection import Selection
+from acfl._selection import Selection, read_incumbent
 from acfl._signature import Reference, Signature
 from acfl._task import Task
 
@@ -69,6 +75,7 @@ class RoundResult:
 
 
 @disable_autocast_cache()
+@use_exact_models()
 def run_round(client: Client, learner: Learner, local_tensors: Collection[str] = ()) -> RoundResult:
     """Ask whether to train; if invited, train and upload one update. Load the model to deploy.
 
@@ -82,7 +89,13 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
         local_tensors: Glob patterns of tensors that are frozen in the task but trained on the
             device. Their values stay in the client's state file and replace the served ones.
     """
-    client.cluster.shared_bodies.verify_external_tensors(learner.export_external_tensors)
+    task, bodies = client.cluster.get_task(), client.cluster.shared_bodies
+    bodies.verify_external_tensors(
+        lambda names: {
+            **learner.export_external_tensors(names),
+            **learner._recall_external_tensors(task),
+        }
+    )
     report = Report()
     try:
         with learner.preserve_model():
@@ -90,6 +103,9 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
     except Exception as error:
         report.send_outcome(client, error)
         raise
+    finally:
+        if originals := bodies.get_default_external_tensors():
+            learner._retain_external_tensors(task, originals)
     report.send_outcome(client)
     return replace(result, metrics_error=report.metrics_error)
 
@@ -103,7 +119,11 @@ class _Round:
         self._client = client
         self._learner = learner
         self._report = report
-        self._local_names = _get_local_names(client.cluster.get_task(), local_tensors)
+        task = client.cluster.get_task()
+        self._local_names = _get_local_names(task, local_tensors)
+        learner._constant_names = task.list_frozen_names() - self._local_names
+        learner._external_names = task.list_external_names() - self._local_names
+        self._adapted_models: list[tuple[Parameters, Parameters]] = []
         self._receipt: Receipt | None = None
         self._reset_losses()
         self._losses = _Losses()
@@ -125,6 +145,17 @@ class _Round:
     def _initial_model(self) -> Parameters:
         with self._report.enter_step("download"):
             return self._client._get_shared_reference().parameters
+
+    def _adapt_model(self, parameters: Parameters) -> Parameters:
+        """Return one result of adapt_model for equal arguments, so that each is evaluated once."""
+        for model, adapted in self._adapted_models:
+            if are_models_equal(model, parameters):
+                return adapted
+        with self._report.enter_step("evaluation"):
+            adapted = adapt_model(self._learner, parameters)
+        if adapted is not parameters:
+            self._adapted_models.append((parameters, adapted))
+        return adapted
 
     def run_steps(self) -> RoundResult:
         client = self._client
@@ -152,7 +183,7 @@ class _Round:
 
         # load_model is the last step that can fail, because a learner need not be able to undo it.
         with self._local.replace_stored(self._stored_model):
-            choice = selection.store_choice(selection.select_candidate())
+            choice = selection.store_choice(self._select_candidate(selection))
             if self._report.ticket and (names := assignment.task.metrics):
                 self._report.record_metrics(
                     lambda: self._learner.compute_metrics(
@@ -164,10 +195,18 @@ class _Round:
             self._load_model(choice)
         return self._build_result(answer if answer.deferral else assignment, choice)
 
+    def _select_candidate(self, selection: Selection) -> Deployment:
+        has_data = any(loss is not None for loss in selection.losses.values())
+        if not has_data and self._learner._needs_data_for_statistics(
+            self._client.cluster.get_task()
+        ):
+            return selection.select_without_offer()
+        return selection.select_candidate()
+
     def _keep_deployment(self, answer: Answer) -> RoundResult:
         """End a deferred round that has received no model."""
-        deployment = self._client._read_deployment() or Deployment(
-            "initial", INITIAL_ENTRY, {**self._initial_model, **self._local.values}
+        deployment = read_incumbent(self._client, self._adapt_model) or Deployment(
+            "initial", INITIAL_ENTRY, self._initial_model
         )
         self._load_model(deployment)
         return self._build_result(answer, deployment)
@@ -228,24 +267,32 @@ class _Round:
             return function()
 
     def _has_held_out_data(self) -> bool:
-        loss = self._held_out_losses.measure_loss({**self._initial_model, **self._local.values})
+        model = self._adapt_model({**self._initial_model, **self._local.values})
+        loss = self._held_out_losses.measure_loss(model)
         return loss is not None and not math.isnan(loss)
 
     @mark_read_only
     def _evaluate_with_local_tensors(self, parameters: Parameters) -> float | None:
-        return self._held_out_losses.evaluate({**parameters, **self._local.values})
+        with self._report.enter_step("evaluation"):
+            model = adapt_model(self._learner, {**parameters, **self._local.values})
+        return self._held_out_losses.evaluate(model)
 
     def _create_selection(self, assignment: Assignment) -> Selection:
-        selection = Selection(self._client, assignment, self._all_data_losses, self._local.values)
+        selection = Selection(
+            self._client, assignment, self._all_data_losses, self._adapt_model, self._local.values
+        )
         if self._local_names:
             stored_losses = list(selection.losses.values())
-            selection.add_candidate(Deployment("initial", INITIAL_ENTRY, self._initial_model))
+            selection.add_candidate(
+                replace(selection.initial, parameters=self._adapt_model(self._initial_model))
+            )
             if all(_is_doubled(loss, selection.losses["initial"]) for loss in stored_losses):
                 _logger.warning(
                     "discarding the stored local tensors, which double the initial loss"
                 )
                 self._local.reset_values()
                 self._stored_model = self._initial_model
+        selection.add_candidate(selection.initial)
         return selection
 
     def _train_and_upload(self, assignment: Assignment, selection: Selection) -> None:
@@ -258,16 +305,14 @@ class _Round:
                 trained = task.revert_large_statistics(start, trained)
             task.validate_update(start, trained)
             self._local.validate_values(trained)
-        served_model = {**assignment.parameters, **self._local.values}
+        served_model = self._adapt_model({**assignment.parameters, **self._local.values})
         if assignment.served_loss is None:
             self._record_loss(Deployment("served", assignment.entry, served_model))
         else:
             self._losses["served"] = assignment.served_loss
         if self._losses:
-            self._add_personal_model(assignment, selection, trained)
-        if self._local_names and _has_diverged(
-            self._all_data_losses, served_model, trained, self._local_names
-        ):
+            self._add_personal_model(assignment, selection, self._adapt_model(trained))
+        if self._local_names and self._has_diverged(served_model, trained):
             _logger.warning("discarding the trained local tensors, which double the served loss")
         else:
             self._stored_model = trained
@@ -281,6 +326,14 @@ class _Round:
                 local_loss=self._losses.get("local"),
             )
 
+    def _has_diverged(self, served: Parameters, trained: Parameters) -> bool:
+        """Report whether training raised the loss, and its local tensors double the served one."""
+        measure_loss = self._all_data_losses.measure_loss
+        served_loss = measure_loss(served)
+        is_worse = _get_rank(measure_loss(self._adapt_model(trained))) > _get_rank(served_loss)
+        model = {**served, **{name: trained[name] for name in self._local_names}}
+        return is_worse and _is_doubled(measure_loss(self._adapt_model(model)), served_loss)
+
     def _train_model(self, start: Parameters) -> tuple[Parameters, int]:
         return train_copy(
             self._learner, {**start, **self._local.values}, _copy_config(self._client)
@@ -293,7 +346,8 @@ class _Round:
         models = [Deployment("fine_tuned", assignment._head_entry or assignment.entry, trained)]
         if not assignment.skips_local:
             with self._report.enter_step("training"), self._learner.isolate_training():
-                models.append(Deployment("local", "", self._train_model(self._initial_model)[0]))
+                local_model, _ = self._train_model(self._initial_model)
+            models.append(Deployment("local", "", self._adapt_model(local_model)))
         choice = selection.select_candidate()
         for model in models if choice.source == "served" else (choice, *models):
             self._record_loss(model)
@@ -355,16 +409,6 @@ def _get_rank(loss: float | None) -> float:
 
 def _is_doubled(loss: float | None, base_loss: float | None) -> bool:
     return loss is not None and _get_rank(loss) > _get_rank(base_loss) + abs(_get_rank(base_loss))
-
-
-def _has_diverged(
-    losses: LossCache, served: Parameters, trained: Parameters, local_names: Collection[str]
-) -> bool:
-    """Report whether training raised the loss, and its local tensors double the served model's."""
-    served_loss = losses.measure_loss(served)
-    is_worse = _get_rank(losses.measure_loss(trained)) > _get_rank(served_loss)
-    model = {**served, **{name: trained[name] for name in local_names}}
-    return is_worse and _is_doubled(losses.measure_loss(model), served_loss)
 
 
 def _refresh_settings(client: Client, settings_version: int) -> bool:

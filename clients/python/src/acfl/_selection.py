@@ -1,6 +1,8 @@
 """The candidates of one check-in, and the durable choice among them."""
 
 import logging
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 
 from acfl._assignment import Assignment
@@ -11,6 +13,9 @@ from acfl._encoding import Parameters
 from acfl._errors import AcflError
 from acfl._evaluation import EvaluateFunction, LossCache
 from acfl._parameters import are_models_equal
+
+AdaptFunction = Callable[[Parameters], Parameters]
+"""Returns a model with the device's running statistics, or its argument if it has none."""
 
 _logger = logging.getLogger("acfl")
 
@@ -23,18 +28,34 @@ def apply_device_rule(
     run_round does this itself. evaluate_all_data returns a model's mean loss on the device's
     training and held-out data, or None if it has none.
     """
-    selection = Selection(client, assignment, LossCache(evaluate_all_data), {})
+    selection = Selection(client, assignment, LossCache(evaluate_all_data), lambda model: model, {})
     return copy_deployment(selection.store_choice(selection.select_candidate()))
 
 
+def read_incumbent(client: Client, adapt: AdaptFunction) -> Deployment | None:
+    """Return the stored model. One of release 0.4.0 first gets the device's statistics."""
+    incumbent = client._read_deployment()
+    if incumbent is None or incumbent._is_exact:
+        return incumbent
+    if (parameters := adapt(incumbent.parameters)) is not incumbent.parameters:
+        incumbent = replace(incumbent, parameters=parameters, _is_exact=True)
+        with suppress(AcflError):
+            client._save_deployment(incumbent)
+    return incumbent
+
+
 class Selection:
-    """The incumbent has its own local tensors. No candidate may be modified."""
+    """Each candidate has all tensors that it is evaluated with, and must not be modified.
+
+    The incumbent keeps its own local tensors and statistics.
+    """
 
     def __init__(
         self,
         client: Client,
         assignment: Assignment,
         all_data_losses: LossCache,
+        adapt: AdaptFunction,
         local_tensors: Parameters,
     ) -> None:
         self._client = client
@@ -43,18 +64,23 @@ class Selection:
         self.losses: dict[ModelSource, float | None] = {}
         if assignment._is_incumbent_withdrawn:
             client._delete_withdrawn_model()
-        incumbent = client._read_deployment()
+        incumbent = read_incumbent(client, adapt)
+        self.initial = Deployment(
+            "initial", INITIAL_ENTRY, client._get_shared_reference().parameters
+        )
         self._excess = incumbent.excess if incumbent else 1.0
         if incumbent is not None:
             self.add_candidate(incumbent)
         models: list[tuple[ModelSource, str, Parameters | None]] = [
             ("served", assignment.entry, assignment.parameters),
             ("head", assignment._head_entry, client._download_head(assignment)),
-            ("initial", INITIAL_ENTRY, client._get_shared_reference().parameters),
+            ("initial", INITIAL_ENTRY, self.initial.parameters),
         ]
         for source, entry, parameters in models:
             if parameters is not None:
-                self.add_candidate(Deployment(source, entry, {**parameters, **local_tensors}))
+                self.add_candidate(
+                    Deployment(source, entry, adapt({**parameters, **local_tensors}))
+                )
 
     def add_candidate(self, candidate: Deployment) -> None:
         """Add candidate, or let it replace one of its source that has a higher loss."""
@@ -66,6 +92,9 @@ class Selection:
     def select_candidate(self) -> Deployment:
         source, excess = select_source(self.losses, self._excess)
         return replace(self._candidates[source], excess=excess)
+
+    def select_without_offer(self) -> Deployment:
+        return self._candidates.get("incumbent", self.initial)
 
     def store_choice(self, choice: Deployment) -> Deployment:
         """Return choice once it is durable, or else a model that needs no space in the file."""
@@ -86,9 +115,11 @@ class Selection:
             _logger.warning("cannot deploy the %s model: %s", choice.source, error)
         else:
             return choice
-        for source in self.losses.keys() - {"incumbent", "initial"}:
-            del self.losses[source]
-        if incumbent is not None and select_source(self.losses, self._excess)[0] != "initial":
+        losses: dict[ModelSource, float | None] = {
+            "incumbent": self.losses.get("incumbent"),
+            "initial": self._all_data_losses.measure_loss(self.initial.parameters),
+        }
+        if incumbent is not None and select_source(losses, self._excess)[0] != "initial":
             return incumbent
         self._client._state.delete_model()
-        return self._candidates["initial"]
+        return self.initial

@@ -86,10 +86,14 @@ class SharedBodies:
         schemas = [schema for schema in self._get_task().tensors if schema.sha256 is not None]
         tensors = self._external_tensors
         if schemas and tensors is None:
-            tensors = get_default({name for item in schemas for name in (item.name, *item.aliases)})
+            tensors = get_default(self._get_task().list_external_names())
         verified = verify_external_tensors(schemas, tensors or {})
         share_large_arrays(verified.values())
         self._verified_tensors = verified
+
+    def get_default_external_tensors(self) -> Parameters:
+        """Return the verified external tensors if a learner has supplied them."""
+        return (self._verified_tensors or {}) if self._external_tensors is None else {}
 
     def get_graph(self, cache: Cache | None) -> bytes:
         if (expected := self._get_task().graph_sha256) is None:

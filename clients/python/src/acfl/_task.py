@@ -59,6 +59,16 @@ class Task:
         """Return the number of trainable values."""
         return sum(math.prod(schema.shape) for schema in self.tensors if schema.trainable)
 
+    def list_frozen_names(self) -> set[str]:
+        """Return the names and aliases of the tensors that are not trainable."""
+        schemas = (schema for schema in self.tensors if not schema.trainable)
+        return {name for schema in schemas for name in (schema.name, *schema.aliases)}
+
+    def list_external_names(self) -> set[str]:
+        """Return the names and aliases of the tensors that the application ships."""
+        schemas = (schema for schema in self.tensors if schema.sha256)
+        return {name for schema in schemas for name in (schema.name, *schema.aliases)}
+
     def decode_model(self, tensors: Parameters) -> Parameters:
         """Convert wire tensors to read-only parameters, with an entry for each alias too."""
         return decode_model(self.tensors, tensors)

@@ -49,7 +49,7 @@ def _is_dense_tensor(value: object) -> bool:
 def export_task_tensor(name: str, tensor: torch.Tensor, is_frozen: bool) -> Array | BFloat16:
     """Convert a tensor for a task file. Frozen bfloat16 and float8 tensors are stored as BF16."""
     try:
-        values = _export_tensor(tensor)
+        values = export_tensor(tensor)
     except (RuntimeError, TypeError) as error:
         raise ValueError(f"tensor {name!r} of {tensor.dtype} is not supported: {error}") from error
     if not is_frozen and not np.isfinite(values).all():
@@ -139,7 +139,7 @@ def export_trained_parameters(module: torch.nn.Module, initial: Parameters) -> P
     for name, tensor in tensors.items():
         if name not in initial or is_shared(initial[name]):
             continue
-        trained[name] = _export_tensor(tensor)
+        trained[name] = export_tensor(tensor)
         if tensor.is_floating_point() and tensor.element_size() < initial[name].itemsize:
             imported = torch.tensor(initial[name]).to(tensor.dtype).float().numpy()
             # Unchanged elements are skipped, because the difference of two infinities is NaN.
@@ -164,7 +164,7 @@ def find_aliases(tensors: Mapping[str, torch.Tensor]) -> dict[str, str]:
     return aliases
 
 
-def _export_tensor(tensor: torch.Tensor) -> Array:
+def export_tensor(tensor: torch.Tensor) -> Array:
     """Copy tensor to a NumPy array. Floats that NumPy has no dtype for become float32."""
     dtype = tensor.dtype
     if dtype.is_floating_point and dtype not in (torch.float16, torch.float64):

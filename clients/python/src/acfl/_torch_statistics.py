@@ -29,6 +29,25 @@ def list_tracking_layers(module: torch.nn.Module) -> list[Any]:
     ]
 
 
+def list_derived_buffers(layers: Iterable[Any]) -> set[torch.Tensor]:
+    """Return what estimate_statistics and update_spectral_norms write in layers, in training."""
+    buffers = set()
+    for layer in layers:
+        if _is_normalization_layer(layer) and layer.track_running_stats:
+            buffers |= {layer.running_mean, layer.running_var}
+        if isinstance(layer, _SpectralNorm):
+            buffers.update(layer.buffers())
+        for hook in layer._forward_pre_hooks.values():
+            if isinstance(hook, SpectralNorm):
+                buffers.update(getattr(layer, hook.name + suffix) for suffix in ("_u", "_v"))
+    return buffers
+
+
+def list_training_layers(module: torch.nn.Module) -> list[torch.nn.Module]:
+    # torch.jit.freeze removes the attribute.
+    return [layer for layer in module.modules() if getattr(layer, "training", False)]
+
+
 def _is_normalization_layer(layer: torch.nn.Module) -> bool:
     if isinstance(layer, torch.jit.ScriptModule):
         return all(hasattr(layer, name) for name in _NORMALIZATION_ATTRIBUTES)

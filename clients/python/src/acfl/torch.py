@@ -5,6 +5,7 @@ import logging
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import numpy as np
 import torch
@@ -13,8 +14,11 @@ import acfl
 from acfl._autocast import disable_autocast_cache
 from acfl._batch_learner import BatchLearner
 from acfl._external import ExternalTensors
+from acfl._learner import uses_exact_models
 from acfl._parameters import isolate_parameters, mark_read_only
 from acfl._round import match_names
+from acfl._safetensors import Array, BFloat16
+from acfl._task import Task
 from acfl._torch_adam import prepare_optimizer
 from acfl._torch_graph import export_graph
 from acfl._torch_losses import (
@@ -27,6 +31,7 @@ from acfl._torch_losses import (
 )
 from acfl._torch_state import (
     export_task_tensor,
+    export_tensor,
     export_trained_parameters,
     find_aliases,
     get_tensors,
@@ -36,7 +41,9 @@ from acfl._torch_state import (
 )
 from acfl._torch_statistics import (
     estimate_statistics,
+    list_derived_buffers,
     list_tracking_layers,
+    list_training_layers,
     update_spectral_norms,
 )
 
@@ -50,6 +57,12 @@ __all__ = [
 ]
 
 _logger = logging.getLogger("acfl")
+
+# By SHA-256, the external tensors that differ in a module after its last round. Unmerging an
+# adapter does not restore the exact bytes of its base.
+_external_originals: WeakKeyDictionary[torch.nn.Module, dict[str, Array | BFloat16]] = (
+    WeakKeyDictionary()
+)
 
 
 @disable_autocast_cache()
@@ -97,7 +110,8 @@ def encode_task(
             name for name, tensor in state.items() if not (tensor.requires_grad and tensor.numel())
         }
         shared = {name for name in buffers if state[name] in statistics} - frozen - aliases.keys()
-        constants = buffers - frozen - shared
+        derived = list_derived_buffers(list_training_layers(module))
+        constants = {name for name in buffers - frozen if state[name] not in derived}
         external = match_names(
             [name for name in state if aliases.get(name, name) in constants], external_tensors
         )
@@ -132,7 +146,8 @@ class TorchLearner(BatchLearner):
     """Trains module on one device's data. After run_round, module holds the deployed model.
 
     Running statistics are estimated from training_batches whenever a model is evaluated or
-    loaded. Signatures use the reference model's statistics, which keeps them linear in the data.
+    loaded. run_round and fine_tune do so once for each new model, and return it with the result.
+    Signatures use the reference model's statistics, which keeps them linear in the data.
 
     Args:
         module: A module with the task's tensors, on any torch device. Its values are overwritten.
@@ -196,13 +211,6 @@ class TorchLearner(BatchLearner):
             gradient = compute_mean_gradient(
                 self._module, self._loss_function, self._training_batches, trainable
             )
-            means = {layer.running_mean for layer in list_tracking_layers(self._module)}
-            if gradient is None and (frozen_means := means - set(trainable.values())):
-                _logger.warning(
-                    "training_batches has no examples and the task freezes %s, so the running "
-                    "statistics may not match the served weights",
-                    sorted(name for name, tensor in tensors.items() if tensor in frozen_means),
-                )
         return None if gradient is None else reference.compute_signature(gradient)
 
     @mark_read_only
@@ -214,6 +222,8 @@ class TorchLearner(BatchLearner):
             self._create_optimizer(self._module.parameters(), lr=learning_rate)
         )
         update_spectral_norms(self._module)
+        tensors = get_tensors(self._module, parameters)
+        constants = [tensors[name] for name in tensors if name in self._constant_names]
         total_count = 0
         for _ in range(epoch_count):
             total_count = 0
@@ -222,6 +232,9 @@ class TorchLearner(BatchLearner):
             ):
                 optimizer.zero_grad()
                 torch.autograd.backward(losses.float().sum() / example_count)
+                # Unlike a change of requires_grad, this works inside DistributedDataParallel.
+                for tensor in constants:
+                    tensor.grad = None
                 optimizer.step()
                 total_count += example_count
         optimizer.zero_grad()
@@ -258,9 +271,7 @@ class TorchLearner(BatchLearner):
     @contextmanager
     def _use_model(self, parameters: acfl.Parameters) -> Iterator[None]:
         """Load parameters for an evaluation."""
-        with disable_autocast_cache(), torch.no_grad(), torch.random.fork_rng(devices=[]):
-            # Every model gets the same shuffling and random masks, so losses are comparable.
-            torch.default_generator.manual_seed(0)
+        with _use_fixed_seed():
             self.load_model(isolate_parameters(self.load_model, parameters))
             yield
 
@@ -268,9 +279,59 @@ class TorchLearner(BatchLearner):
     @disable_autocast_cache()
     def load_model(self, parameters: acfl.Parameters) -> None:
         import_parameters(self._module, parameters)
+        if not uses_exact_models.get():
+            self._update_buffers()
+        self._module.eval()
+
+    def _update_buffers(self) -> None:
         update_spectral_norms(self._module)
         estimate_statistics(self._module, self._loss_function, self._training_batches)
-        self._module.eval()
+
+    def _estimate_buffers(self, parameters: acfl.Parameters) -> acfl.Parameters:
+        if not list_derived_buffers(self._module.modules()):
+            return {}
+        with _use_fixed_seed():
+            import_parameters(self._module, parameters)
+            self._update_buffers()
+        derived = list_derived_buffers(list_training_layers(self._module))
+        return {
+            name: export_tensor(tensor).astype(parameters[name].dtype, copy=False)
+            for name, tensor in get_tensors(self._module, parameters).items()
+            if tensor in derived and name in parameters and name not in self._external_names
+        }
+
+    def _needs_data_for_statistics(self, task: Task) -> bool:
+        frozen_names = task.list_frozen_names()
+        with use_training_mode(self._module):
+            means = {layer.running_mean for layer in list_tracking_layers(self._module)}
+            tensors = get_tensors(self._module, frozen_names)
+        if names := sorted(
+            name for name in tensors.keys() & frozen_names if tensors[name] in means
+        ):
+            _logger.warning(
+                "the device has no data and the task freezes %s, so the served model is not "
+                "deployed: its running statistics do not match its weights",
+                names,
+            )
+        return bool(names)
+
+    def _recall_external_tensors(self, task: Task) -> ExternalTensors:
+        originals = _external_originals.get(self._module, {})
+        return {
+            item.name: originals[item.sha256] for item in task.tensors if item.sha256 in originals
+        }
+
+    def _retain_external_tensors(self, task: Task, originals: acfl.Parameters) -> None:
+        tensors = get_tensors(self._module, originals)
+        _external_originals[self._module] = {
+            item.sha256: BFloat16.from_float32(values) if item.dtype == "BF16" else values
+            for item in task.tensors
+            if item.sha256
+            and item.name in tensors
+            and not np.array_equal(
+                values := originals[item.name], export_tensor(tensors[item.name])
+            )
+        }
 
     def export_external_tensors(self, names: Collection[str]) -> ExternalTensors:
         with use_training_mode(self._module):
@@ -282,3 +343,11 @@ class TorchLearner(BatchLearner):
 
     def preserve_model(self) -> AbstractContextManager[None]:
         return preserve_module(self._module)
+
+
+@contextmanager
+def _use_fixed_seed() -> Iterator[None]:
+    """Give every model the same shuffling and random masks, so that losses are comparable."""
+    with disable_autocast_cache(), torch.no_grad(), torch.random.fork_rng(devices=[]):
+        torch.default_generator.manual_seed(0)
+        yield
