@@ -98,6 +98,12 @@ func (v *View) ResolveFormerGroup(id uint64) uint64 {
 	return v.ResolveGroup(id).GetId()
 }
 
+// ResolveClientGroup returns the live group of a client without a signature, or 0: the one that has the clients of the group
+// of its last update, in this task or else in the predecessor.
+func (v *View) ResolveClientGroup(client *ledgerpb.Client) uint64 {
+	return v.ResolveFormerGroup(cmp.Or(client.Group, client.FormerGroup))
+}
+
 // ListEndedGroups returns the merged and retired groups in the order of their events. The caller must not modify the result.
 func (v *View) ListEndedGroups() []uint64 { return v.endedGroups }
 

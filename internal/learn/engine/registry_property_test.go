@@ -222,11 +222,18 @@ func (h *registryHistory) applyRandomEdit() {
 		return
 	}
 	require.NoError(h.t, err)
-	expectedHead := h.selectModel(operation.Group, registry.Client{Signature: childCentroid, Decides: true}).Offer.ID
+	loaded := require.Value(before.loadRegistry(h.t.Context()))
+	expectedHead := before.selectOffer(loaded, before.Groups[operation.Group].Head, registry.Client{Signature: childCentroid, Decides: true}).ID
 	h.State = editor.GetState()
 	switch operation.Type {
 	case api.EventSplit:
 		actual := h.Groups[events[0].Child].Head.ID
+		for _, checkpoint := range before.Groups[operation.Group].Checkpoints {
+			// The child of a split that undoes a fold can get the folded group's own head back.
+			if fold := checkpoint.Fold; fold != nil && fold.Seed.ID == events[0].RestoredGroup && actual.Group == fold.Seed.ID {
+				expectedHead = fold.Entry.ID
+			}
+		}
 		require.True(h.t, actual == expectedHead, "the child has the head %v, expected the offer %v", actual, expectedHead)
 		if actual != before.Groups[operation.Group].Head.ID {
 			h.eventCounts["child of another entry"]++
@@ -290,10 +297,10 @@ func (h *registryHistory) checkOffers() {
 		offer := deployment.Offer.ID
 		require.True(h.t, deployment.IsIncumbentWithdrawn == h.withdrawn[device.client.Incumbent],
 			"IsIncumbentWithdrawn is %t for entry %v", deployment.IsIncumbentWithdrawn, device.client.Incumbent)
-		h.checkOfferIsPure(group, device.client, offer)
+		h.checkOfferIsPure(group, device.client, deployment)
 		if latest := device.latestIDs[offer.Group]; !offer.Precedes(latest) {
 			device.latestIDs[offer.Group] = offer
-		} else if device.client.Decides || !deployment.OffersHead() {
+		} else {
 			h.t.Fatalf("a client of group %d is offered entry %v at version %d after it has received %v", group, offer, h.Version, latest)
 		}
 		if !device.client.Decides {
@@ -308,13 +315,15 @@ func (h *registryHistory) checkOffers() {
 	}
 }
 
-// checkOfferIsPure repeats a check-in in a state that has only the same entries and head, all stored in one group.
-func (h *registryHistory) checkOfferIsPure(id uint64, client registry.Client, expected registry.ID) {
+// checkOfferIsPure repeats a check-in in a state that has only the same entries, head and pause, all stored in one group.
+func (h *registryHistory) checkOfferIsPure(id uint64, client registry.Client, expected Deployment) {
 	state := NewState(h.Pool.GetConfig(), h.Layout, h.InitialModel, 0)
 	for _, group := range state.Groups {
-		group.Head = h.Groups[id].Head
+		group.Head, group.Check.Paused = h.Groups[id].Head, h.Groups[id].Check.Paused
 	}
 	state.Groups[2].FormerEntries = slices.Collect(maps.Values(indexEntries(h.State)))
-	actual := require.Value(state.NewRouter(h.t.Context())).SelectModel(1, client).Offer.ID
-	require.True(h.t, actual == expected, "the same registry and head give the offers %v and %v", expected, actual)
+	actual := require.Value(state.NewRouter(h.t.Context())).SelectModel(1, client)
+	// The ID of a paused group's inherited head names that group.
+	require.True(h.t, actual.Offer.ID == expected.Offer.ID || actual.OffersHead() && expected.OffersHead(),
+		"the same registry and head give the offers %v and %v", expected.Offer.ID, actual.Offer.ID)
 }

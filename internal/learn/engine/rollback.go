@@ -28,9 +28,9 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	}
 	draft, evidence := NewEditor(&e.state), fmt.Appendf(nil, `{"checkpoint_version":%d,"entry":%q}`, version, target.Entry.ID)
 	draft.repointGroup(id, target.Entry, firstDiscardedVersion, target.ServedMass)
-	draft.state.Groups[id].Checkpoints = slices.Clone(checkpoints[:keptCount])
 	events := []Event{{Type: api.EventRollback, ByOperator: true, Group: id, Evidence: evidence}}
 	otherRollbacks := draft.withdrawEntries(id, target.Entry)
+	draft.state.Groups[id].Checkpoints = slices.Clone(checkpoints[:keptCount])
 	restorations, err := draft.restoreFoldedGroups(ctx, id, checkpoints[index:])
 	if err != nil {
 		return nil, err
@@ -99,7 +99,8 @@ func (e *Editor) restoreFoldedGroups(ctx context.Context, id uint64, checkpoints
 }
 
 // withdrawEntries removes the entries that the group id has published after restored. Each head and each checkpoint
-// that is one of them points to restored instead. It returns the rollbacks of the groups with such a head.
+// that is one of them points to restored instead. A live or folded group with such a head loses all its own IDs too,
+// since its devices have trained from that head. It returns the rollbacks of the live ones.
 func (e *Editor) withdrawEntries(id uint64, restored *registry.Entry) (events []Event) {
 	withdrawal := e.newWithdrawal(id, restored)
 	isWithdrawn := func(entry *registry.Entry) bool { return withdrawal.Contains(entry.ID) }
@@ -113,6 +114,9 @@ func (e *Editor) withdrawEntries(id uint64, restored *registry.Entry) (events []
 		group := e.state.Groups[seed.ID].clone()
 		group.FormerEntries = slices.DeleteFunc(group.FormerEntries, isWithdrawn)
 		for index, checkpoint := range group.Checkpoints {
+			if fold := checkpoint.Fold; fold != nil && isWithdrawn(fold.Entry) {
+				group.addWithdrawals(e.newWithdrawal(fold.Seed.ID, restored))
+			}
 			group.Checkpoints[index] = checkpoint.replaceEntries(isWithdrawn, restored)
 		}
 		e.state.Groups[seed.ID] = group

@@ -5,29 +5,20 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+
+	"github.com/acfl/acfl/internal/learn/grouping"
 )
 
-// recordSeparatedGroup sets the RestoredGroup of a split that undoes a fold: its child has
-// the clients of the folded group, and not those of the fold's successor. The latest such fold counts.
-func (e *Editor) recordSeparatedGroup(ctx context.Context, split *Event) (err error) {
-	pool := e.state.Pool
-	child := pool.GetSeed(split.Child)
-	for _, checkpoint := range slices.Backward(e.state.Groups[split.Group].Checkpoints) {
-		if checkpoint.Fold == nil || checkpoint.Fold.Successor == nil {
-			continue
-		}
-		folded, successor, err := checkpoint.Fold.loadSides(ctx)
-		if err != nil {
-			return err
-		}
-		if pool.FindCoincidentGroup(folded, successor) == child && pool.FindCoincidentGroup(successor, folded) != child {
-			split.RestoredGroup = folded.ID
-			break
-		}
+// splitGroup creates the child of the split that change describes, and completes its event.
+func (e *Editor) splitGroup(ctx context.Context, change grouping.Change, split *Event) error {
+	undone, err := e.findUndoneFold(ctx, change)
+	if err != nil {
+		return err
 	}
-	if split.RestoredGroup == 0 {
-		return nil
+	if err := e.addChild(ctx, change, undone); err != nil || undone == nil {
+		return err
 	}
+	split.RestoredGroup = undone.Seed.ID
 	evidence := map[string]json.RawMessage{"separated_group": fmt.Append(nil, split.RestoredGroup)}
 	if len(split.Evidence) > 0 {
 		if err := json.Unmarshal(split.Evidence, &evidence); err != nil {
@@ -36,4 +27,30 @@ func (e *Editor) recordSeparatedGroup(ctx context.Context, split *Event) (err er
 	}
 	split.Evidence, err = json.Marshal(evidence)
 	return err
+}
+
+// findUndoneFold returns the latest fold whose folded group's clients the child of a split has, and not its successor's, or nil.
+func (e *Editor) findUndoneFold(ctx context.Context, split grouping.Change) (*Fold, error) {
+	pool := e.state.Pool
+	child := pool.GetSeed(split.Child)
+	for _, checkpoint := range slices.Backward(e.state.Groups[split.Group].Checkpoints) {
+		if checkpoint.Fold == nil || checkpoint.Fold.Successor == nil {
+			continue
+		}
+		folded, successor, err := checkpoint.Fold.loadSides(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if pool.FindCoincidentGroup(folded, successor) == child && pool.FindCoincidentGroup(successor, folded) != child {
+			return checkpoint.Fold, nil
+		}
+	}
+	return nil, nil
+}
+
+// hasCurrentEntry reports whether the folded group published its head, and successor has since trained less than before the fold.
+// A group that was folded early has hardly trained, so its clients are later better off with the successor's model.
+func (f *Fold) hasCurrentEntry(successor *grouping.Seed) bool {
+	former, err := grouping.UnmarshalSeed(f.Successor.ID, f.Successor.State, nil)
+	return err == nil && f.Entry.ID.Group == f.Seed.ID && successor.GetReleasedMass() < 2*former.GetReleasedMass()
 }

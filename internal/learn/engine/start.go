@@ -9,8 +9,8 @@ import (
 
 // A new group starts from the entry that its centroid is offered, since a step from any other would be far worse for its clients.
 
-// addChild creates the group of the child of a split.
-func (e *Editor) addChild(ctx context.Context, change grouping.Change) error {
+// addChild creates the group of the child of a split. undone is the fold that the split undoes, or nil.
+func (e *Editor) addChild(ctx context.Context, change grouping.Change, undone *Fold) error {
 	parent := e.state.Groups[change.Group]
 	vectors, err := inheritVectors(ctx, parent)
 	if err != nil {
@@ -27,6 +27,9 @@ func (e *Editor) addChild(ctx context.Context, change grouping.Change) error {
 	}
 	centroid := e.state.Pool.GetSeed(change.Child).GetCentroid()
 	offer := e.state.selectOffer(loaded, parent.Head, registry.Client{Signature: centroid, Decides: true})
+	if undone != nil && undone.hasCurrentEntry(e.state.Pool.GetSeed(change.Group)) {
+		offer = undone.Entry
+	}
 	inheritedMass := e.state.getTrainedMass(change.Group)
 	e.editSeed(change.Child, func(state *grouping.SeedState) {
 		if offer.ID != parent.Head.ID {

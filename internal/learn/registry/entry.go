@@ -40,6 +40,10 @@ type ID struct {
 // No entry has it, and it follows those of that version. So a rollback withdraws it even if it restores the group's head.
 func NewCandidateID(group, version uint64) ID { return ID{group, version, math.MaxUint32} }
 
+// NewInheritedID returns the ID by which a client that does not decide knows the head that group has had from another since version.
+// No entry has it, and it precedes the group's own later ones.
+func NewInheritedID(group, version uint64) ID { return ID{group, version, math.MaxUint32 - 1} }
+
 // IsInitial reports whether id is the task's initial model.
 func (id ID) IsInitial() bool { return id == ID{} }
 

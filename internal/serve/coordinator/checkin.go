@@ -36,14 +36,6 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	}
 	ctx, end := c.beginRequest(ctx, request.Body)
 	defer end()
-	// An ask gets no model, so P3 does not apply, and a linearizable read would be most of its cost. Only a refusal needs one.
-	if view := c.Ledger.GetView(); request.IsAsk && view.HasTask() {
-		if state, err := c.Catalog.Load(ctx, view); err == nil {
-			if reply, err := c.answerCheckIn(ctx, state, request, stage); err == nil {
-				return reply, nil
-			}
-		}
-	}
 	state, err := c.readState(ctx)
 	if err != nil {
 		return api.CheckInReply{}, err
@@ -129,8 +121,8 @@ func selectDeployment(state *catalog.State, client *ledgerpb.Client, request api
 		device = registry.NewDecidingClient(request.Incumbent, request.Received)
 	}
 	if len(request.Body) == 0 {
-		if last := state.View.ResolveGroup(client.Group); last != nil {
-			return state.Router.SelectModel(last.Id, device), nil
+		if group := state.View.ResolveClientGroup(client); group != 0 {
+			return state.Router.SelectModel(group, device), nil
 		}
 		return state.Router.SelectModel(state.Pool.FindLocaleGroup(locale), device), nil
 	}

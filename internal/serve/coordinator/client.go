@@ -32,9 +32,12 @@ func (c *Coordinator) GetClientStatus(ctx context.Context, clientID string) (sta
 	task := pacing.Task{
 		Pacing: state.Settings.Pacing, IsPrivate: state.Privacy != nil, Capacity: pacing.Capacity{UpdatesPerSecond: math.Inf(1)},
 	}
-	if group := state.View.ResolveGroup(record.Group); group != nil {
-		status.Group, status.ReceiptAgeSeconds = new(state.View.GetLabel(group.Id)), uint64(client.SecondsSinceUpdate)
-		task.Group = state.Router.GetPacingGroup(group.Id)
+	if group := state.View.ResolveClientGroup(record); group != 0 {
+		task.Group = state.Router.GetPacingGroup(group)
+		// The status names a group only with a receipt.
+		if record.Group != 0 {
+			status.Group, status.ReceiptAgeSeconds = new(state.View.GetLabel(group)), uint64(client.SecondsSinceUpdate)
+		}
 	}
 	// An unused Pacer has no backlog and a Draw of 0 adds no delay, so this is the earliest invitation.
 	client.Stage, client.IsEligible = pacing.StageAsk, true

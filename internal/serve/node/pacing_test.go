@@ -21,7 +21,7 @@ func TestEveryNodeDefersUntilTheIntervalEndsWithoutWriting(t *testing.T) {
 		require.Value(c.getCoordinator(1).Flush(c.ctx, api.FlushRequest{AdvanceSeconds: 10_000}))
 		group := c.contributeUpdate(1, 1, 0).Group
 		for _, expected := range []api.DeferralReason{api.DeferralInterval, api.DeferralInterval, ""} {
-			// An ask reads only its node's own state.
+			// Every node has applied the flush.
 			time.Sleep(time.Second)
 			appliedIndex := c.getCoordinator(1).GetStatus().AppliedIndex
 			for id := range c.nodes {

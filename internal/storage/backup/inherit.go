@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -60,7 +59,7 @@ func inheritClients(
 	clientCounts, entries := map[uint64]uint64{}, &ledgerpb.Import{}
 	err = state.View.ScanClients(snapshot, func(entry *ledgerpb.ClientEntry) bool {
 		// A client that has skipped the predecessor still has its group from the task before that.
-		group := state.View.ResolveFormerGroup(cmp.Or(entry.Client.Group, entry.Client.FormerGroup))
+		group := state.View.ResolveClientGroup(entry.Client)
 		if group != 0 && !entry.Client.Blocked && entry.Client.Epoch >= firstActiveEpochs[group] {
 			clientCounts[group]++
 		}

@@ -1,0 +1,50 @@
+package engine
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/registry"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// A device of the child stores its fine-tuned model under the child's ID, whichever group the child has joined since.
+func TestRollbackWithdrawsModelsOfEveryChildThatSharedItsHead(t *testing.T) {
+	for _, fold := range []api.Operation{
+		{Type: api.EventPin}, {Type: api.EventMerge, Successor: 1}, {Type: api.EventMerge, Successor: 2},
+		{Type: api.EventRetire, Successor: 1}, {Type: api.EventRetire, Successor: 2},
+	} {
+		t.Run(fmt.Sprint(fold.Type, fold.Successor), func(t *testing.T) {
+			c := newTrainedGroups(t, []float32{10, 0}, []float32{0, 10})
+			target := c.Groups[1].Checkpoints[0]
+			fold.Group = c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, []float32{10, 1})[0].Child
+			incumbents := map[registry.ID]bool{
+				registry.NewCandidateID(fold.Group, c.Version): true, c.Groups[1].Head.ID: true, c.Groups[2].Head.ID: false, target.Entry.ID: false,
+			}
+			c.applyOperation(fold)
+			c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: target.Version})
+			for id, expected := range incumbents {
+				actual := c.selectModel(1, registry.Client{Decides: true, Incumbent: id}).IsIncumbentWithdrawn
+				require.True(t, actual == expected, "IsIncumbentWithdrawn is %t for %v, expected %t", actual, id, expected)
+			}
+		})
+	}
+}
+
+func TestPausedChildKeepsInheritedModelWhileParentReleases(t *testing.T) {
+	c := newTrainedGroups(t, []float32{10, 0})
+	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, []float32{10, 1})[0].Child
+	c.applyOperation(api.Operation{Type: api.EventPause, Group: child})
+	inherited := c.Groups[child].Head
+	c.runEpoch(c.newUpdates(20, 1, c.GetBase(1), make(Values, c.Layout.ParameterCount)))
+	c.applyOperation(api.Operation{Type: api.EventPause, Group: 1})
+	c.applyOperation(api.Operation{Type: api.EventApprove, Group: 1, IsForced: true})
+	require.True(t, inherited.ID.Precedes(c.Groups[1].Head.ID), "the parent has released nothing since the split")
+	for _, signature := range [][]float32{nil, {10, 1}} {
+		deployment := c.selectModel(child, registry.Client{Signature: signature})
+		isInherited := identifyValues(deployment.Offer.Model) == identifyValues(inherited.Model)
+		require.True(t, isInherited && deployment.GetModelGroup() == child, "the offer is %v, expected the head", deployment.Offer.ID)
+		require.True(t, !deployment.Offer.ID.Precedes(c.Groups[1].Head.ID), "a former client of the parent gets its earlier entry")
+	}
+}

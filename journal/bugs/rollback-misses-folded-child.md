@@ -1,0 +1,11 @@
+# A rollback did not withdraw the models of a child that was merged (R3.8)
+
+**Found by** the independent tester `clients` (a model): `merged_child_hides_withdrawn_model.py`.
+
+**Cause.** A device stores a fine-tuned model under its group's ID. A rollback withdrew the IDs of a live child whose head it withdrew, but only replaced the head of a folded one.
+
+**Fix.** Wherever the rollback replaces a withdrawn head, in a group or in a fold's checkpoint, it withdraws that group's IDs. That includes a child that was merged or retired into a third group, which the tester had not tried.
+
+**Remainder.** A group keeps the checkpoints of its last three folds. A child whose fold is older is no longer known.
+
+**Test.** `TestRollbackWithdrawsModelsOfEveryChildThatSharedItsHead` failed for all four kinds of fold.
