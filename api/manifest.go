@@ -41,8 +41,6 @@ type Manifest struct {
 	// LatestVersions has the highest published version of every group, also of one that is gone.
 	// It has 0 for a group of which only another group has published an entry.
 	LatestVersions map[uint64]uint64 `json:"latest_versions"`
-	// AwaitedGroups have lost their published model by a rollback or a restore, and have no replacement yet.
-	AwaitedGroups []uint64 `json:"awaited_groups,omitempty"`
 	// ReplacedVersion is the highest GroupList.ReplacedVersion that Withdrawals covers.
 	ReplacedVersion uint64 `json:"replaced_version,omitempty"`
 }

@@ -177,10 +177,13 @@ func TestRestoreOverLiveTaskWithdrawsPublishedModels(t *testing.T) {
 
 	c.requireOutput("restored", "restore", backupFile, "--replace", "--yes")
 	actual := publishAndSelectWeight()
-	require.True(t, actual == expected, "the weight is %v after the restore, expected the backup's %v", actual, expected)
+	require.True(t, actual == 0, "the weight is %v after the restore, expected the initial model's 0", actual)
 	sequence := readManifest(t, directory).Sequence
-	require.True(t, publishAndSelectWeight() == expected && readManifest(t, directory).Sequence == sequence,
+	require.True(t, publishAndSelectWeight() == 0 && readManifest(t, directory).Sequence == sequence,
 		"the next pass changed the manifest")
+	contributeUpdates("third-")
+	actual = publishAndSelectWeight()
+	require.True(t, actual > expected, "the weight is %v after 4 further clients, expected more than the backup's %v", actual, expected)
 }
 
 func TestBufferedUpdateDoesNotCountTowardPublication(t *testing.T) {

@@ -5,9 +5,8 @@
 //   - Every file that a manifest names is durable before it, and stays for Options.Retention after it.
 //   - Each manifest has a higher sequence than all before it.
 //   - A group's model holds updates of min_publication_clients distinct clients that the group applied after it released
-//     all its previously published models. A private task is exempt, and so is the replacement of a withdrawn model.
+//     all its previously published models. Only a private task is exempt.
 //   - No manifest has a withdrawn model, or forgets a withdrawal.
-//   - After a pass without errors, each group whose model was withdrawn has a replacement, unless it serves the initial model.
 package publish
 
 import (
@@ -29,6 +28,7 @@ import (
 type Source interface {
 	GetTask(ctx context.Context) (api.Task, error)
 	ListGroups(ctx context.Context) (api.GroupList, error)
+	ListEvents(ctx context.Context, after uint64) ([]api.Event, error)
 	GetGroupHistory(ctx context.Context, group uint64) (api.GroupHistory, error)
 	ExportTrainableTensors(ctx context.Context, group uint64, encoding api.Encoding) (api.Model, error)
 	ExportReference(ctx context.Context) ([]byte, error)
@@ -169,30 +169,37 @@ func (s *pass) beginManifest(ctx context.Context) (err error) {
 		}
 	}
 	if list.ReplacedVersion > s.previous.ReplacedVersion {
-		for _, id := range slices.Sorted(maps.Keys(s.next.LatestVersions)) {
-			// The entries of that version start at index 1.
-			withdrawal := api.Withdrawal{After: api.FormatEntry(id, 0, 0), Last: api.FormatEntry(id, list.ReplacedVersion, 0)}
-			s.next.Withdrawals = append(s.next.Withdrawals, withdrawal)
-		}
-	}
-	for _, id := range s.previous.AwaitedGroups {
-		s.awaitGroup(id)
-	}
-	for _, group := range s.previous.Groups {
-		if s.isWithdrawn(group.Entry) {
-			s.awaitGroup(group.ID)
+		if err := s.withdrawReplacedModels(ctx, list.ReplacedVersion); err != nil {
+			return err
 		}
 	}
 	s.next.Groups = slices.DeleteFunc(s.next.Groups, func(group api.PublishedGroup) bool { return s.isWithdrawn(group.Entry) })
 	return s.publishTaskFiles(ctx)
 }
 
-// awaitGroup exempts the next model of the group id from the privacy rule, if that is live and serves a model of its own now.
-func (s *pass) awaitGroup(id uint64) {
-	hasModel := slices.ContainsFunc(s.live, func(group api.Group) bool { return group.ID == id && group.Head.Entry != "" })
-	if hasModel && !slices.Contains(s.next.AwaitedGroups, id) {
-		s.next.AwaitedGroups = append(s.next.AwaitedGroups, id)
+// withdrawReplacedModels withdraws each model from before the restore at replacedVersion.
+func (s *pass) withdrawReplacedModels(ctx context.Context, replacedVersion uint64) error {
+	// Devices can hold models of a manifest that is lost, so this names every group that the task has had.
+	events, err := s.source.ListEvents(ctx, 0)
+	if err != nil {
+		return err
 	}
+	ids := slices.Collect(maps.Keys(s.next.LatestVersions))
+	for _, event := range events {
+		if event.Successor != 0 {
+			ids = append(ids, event.Group)
+		}
+	}
+	for _, group := range s.live {
+		ids = append(ids, group.ID)
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		// The entries of that version start at index 1.
+		withdrawal := api.Withdrawal{After: api.FormatEntry(id, 0, 0), Last: api.FormatEntry(id, replacedVersion, 0)}
+		s.next.Withdrawals = append(s.next.Withdrawals, withdrawal)
+	}
+	return nil
 }
 
 func (s *pass) isWithdrawn(entry string) bool { return api.IsWithdrawn(entry, s.next.Withdrawals) }
@@ -246,17 +253,15 @@ func (s *pass) mayPublish(id uint64, head api.Head) bool {
 	switch {
 	case head.Entry == "" || s.isWithdrawn(head.Entry):
 		return false
-	case slices.Contains(s.next.AwaitedGroups, id):
-		return true
 	case s.task.Privacy != nil:
-		return head.Version > s.previous.LatestVersions[id]
+		return head.Version > s.previous.LatestVersions[id] || s.next.FindGroup(id) == nil
 	}
 	return head.ContributionVersion > s.previous.LatestVersions[id]
 }
 
 func (s *pass) publishGroup(ctx context.Context, group api.Group, replacesModels bool) error {
 	if !s.mayPublish(group.ID, group.Head) {
-		if group.Head.Version > s.previous.LatestVersions[group.ID] {
+		if published := s.next.FindGroup(group.ID); group.Head.Entry != "" && (published == nil || group.Head.Version > published.Version) {
 			s.result.WithheldGroups = append(s.result.WithheldGroups, group.ID)
 		}
 		return nil
@@ -280,7 +285,6 @@ func (s *pass) publishGroup(ctx context.Context, group api.Group, replacesModels
 	s.next.LatestVersions[group.ID] = max(s.next.LatestVersions[group.ID], model.Head.Version)
 	// The child of a split can serve an entry of its parent, which a restore must withdraw too.
 	s.next.LatestVersions[api.GetEntryGroup(model.Head.Entry)] += 0
-	s.next.AwaitedGroups = slices.DeleteFunc(s.next.AwaitedGroups, func(id uint64) bool { return id == group.ID })
 	s.result.UpdatedGroups = append(s.result.UpdatedGroups, group.ID)
 	return nil
 }
@@ -291,9 +295,6 @@ func (s *pass) isLive(id uint64) bool {
 
 // commitManifest does not write a manifest that only reorders the locales' groups, unless updatesLocales is set.
 func (s *pass) commitManifest(ctx context.Context, updatesLocales bool) error {
-	if len(s.next.AwaitedGroups) == 0 {
-		s.next.AwaitedGroups = nil // As in a decoded manifest.
-	}
 	if updatesLocales || !reflect.DeepEqual(s.next, s.previous) {
 		s.next.Locales = rankLocales(&s.next, s.live, s.previous.Locales)
 	}

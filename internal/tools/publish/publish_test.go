@@ -124,6 +124,13 @@ func (f *fakeSource) GetGroupHistory(_ context.Context, id uint64) (api.GroupHis
 	return api.GroupHistory{}, api.NewProblem(api.CodeGroupNotFound, "group %d never existed", id)
 }
 
+func (f *fakeSource) ListEvents(context.Context, uint64) (events []api.Event, _ error) {
+	for id, successor := range f.successors {
+		events = append(events, api.Event{Type: api.EventMerge, Group: id, Successor: successor})
+	}
+	return events, f.beginCall()
+}
+
 func encodeModel(head api.Head) []byte {
 	builder := tensor.Builder{
 		Metadata: map[string]string{"entry": head.Entry, "contribution_version": fmt.Sprint(head.ContributionVersion)},
@@ -239,8 +246,7 @@ func (h *randomHistory) checkManifest(manifest api.Manifest) {
 	for _, group := range manifest.Groups {
 		require.True(h.T, !api.IsWithdrawn(group.Entry, manifest.Withdrawals), "entry %s is withdrawn", group.Entry)
 		require.True(h.T, slices.Contains(manifest.Locales["de"], group.ID), "group %d has no locale", group.ID)
-		if previous := h.findLastModel(group.ID); previous == nil ||
-			previous.Model != group.Model && !api.IsWithdrawn(previous.Entry, manifest.Withdrawals) {
+		if previous := h.findLastModel(group.ID); previous == nil || previous.Model != group.Model {
 			h.checkFurtherClients(group)
 		}
 	}
@@ -331,12 +337,12 @@ func TestPublisherFollowsReleasesMergesRollbacksAndRestores(t *testing.T) {
 	expectEntries(false, "1.0002", "2.0003")
 	expectEntries(true, "1.0005", "2.0003")
 	source.rollBack(1, 2)
-	expectEntries(false, "1.0002", "2.0003")
+	expectEntries(false, "2.0003")
 
 	source.releaseModel(2, 2)
 	backup := source.clone()
 	source.mergeGroup(2, 1)
-	require.True(t, expectEntries(true, "1.0002", "2.0003").Successors[2] == 1, "group 2 has no successor")
+	require.True(t, expectEntries(true, "2.0003").Successors[2] == 1, "group 2 has no successor")
 	source.releaseModel(1, 7)
 	require.True(t, expectEntries(true, "1.0008").Successors[2] == 1, "group 2 has no successor")
 	source.fakeGroups = backup
@@ -346,7 +352,7 @@ func TestPublisherFollowsReleasesMergesRollbacksAndRestores(t *testing.T) {
 	expectEntries(true, "1.0008", "2.0007")
 }
 
-func TestWithdrawnModelIsReplacedAfterAFailedExport(t *testing.T) {
+func TestWithdrawnModelLeavesAtOnceAndItsReplacementNeedsFurtherClients(t *testing.T) {
 	for name, withdraw := range map[string]func(*fakeSource, fakeGroups){
 		"rollback": func(source *fakeSource, _ fakeGroups) { source.rollBack(1, 1) },
 		"restore":  (*fakeSource).replaceGroups,
@@ -357,16 +363,9 @@ func TestWithdrawnModelIsReplacedAfterAFailedExport(t *testing.T) {
 		source.releaseModel(1, 2)
 		withdrawn := require.Value(runPublisher(source, directory, 0, true)).Groups[0].Entry
 		withdraw(source, backup)
-		callCount := 0
-		source.beforeCall = func() error {
-			if callCount++; callCount == 3 {
-				return errors.New("unavailable")
-			}
-			return nil
-		}
-		manifest, err := runPublisher(source, directory, 0, false)
-		require.True(t, err != nil && len(manifest.Groups) == 0 && api.IsWithdrawn(withdrawn, manifest.Withdrawals),
-			"%s: %v, with %+v", name, err, manifest)
+		manifest := require.Value(runPublisher(source, directory, 0, false))
+		require.True(t, len(manifest.Groups) == 0 && api.IsWithdrawn(withdrawn, manifest.Withdrawals), "%s: the manifest is %+v", name, manifest)
+		source.releaseModel(1, source.version)
 		manifest = require.Value(runPublisher(source, directory, 0, false))
 		require.True(t, len(manifest.Groups) == 1 && manifest.Groups[0].Entry == source.getHead(1).Entry,
 			"%s: the groups are %+v", name, manifest.Groups)
@@ -393,7 +392,27 @@ func TestMergedGroupKeepsAModelThroughTheMergeAndItsRollback(t *testing.T) {
 	source.rollBack(1, 1)
 	merged.ContributionVersion = 0
 	source.heads[3], source.returnedGroups = []api.Head{merged}, map[uint64]uint64{2: 3}
-	require.True(t, expectEntries("1.0002", "2.0001").Successors[2] == 3, "group 2 is not redirected to its new ID")
+	require.True(t, expectEntries().Successors[2] == 3, "group 2 is not redirected to its new ID")
+	source.releaseModel(3, source.version)
+	expectEntries("3.0005")
+}
+
+func TestFirstManifestAfterRestoreWithdrawsEveryEarlierModel(t *testing.T) {
+	source := newFakeSource()
+	source.heads[3] = []api.Head{{}}
+	source.mergeGroup(3, 1)
+	var entries []string
+	for id := range uint64(3) {
+		source.version++
+		entries = append(entries, api.FormatEntry(id+1, source.version, 1))
+	}
+	source.replaceGroups(source.clone())
+	source.releaseModel(1, source.version)
+	manifest := require.Value(runPublisher(source, t.TempDir(), 0, true))
+	for _, entry := range entries {
+		require.True(t, api.IsWithdrawn(entry, manifest.Withdrawals), "entry %s is not among the withdrawals %v", entry, manifest.Withdrawals)
+	}
+	require.True(t, len(manifest.Groups) == 1, "the groups are %+v, expected the model from after the restore", manifest.Groups)
 }
 
 func TestRollbackToTheInitialModelExemptsNoLaterModel(t *testing.T) {

@@ -32,16 +32,7 @@ func (s *pass) findSuccessors(ctx context.Context) error {
 		if successor := cmp.Or(history.RestoredAs.ID, history.Successor.ID); successor != 0 {
 			s.next.Successors[id] = successor
 		}
-		// A rollback has returned the group with its model under a new ID, after that model had left the manifest.
-		returned := history.RestoredAs.ID
-		isUnchanged := slices.ContainsFunc(s.live, func(group api.Group) bool {
-			return group.ID == returned && api.GetEntryGroup(group.Head.Entry) == id
-		})
-		if hasNewWithdrawal && isUnchanged && !isPublished && s.next.LatestVersions[id] > 0 && s.next.LatestVersions[returned] == 0 {
-			s.awaitGroup(returned)
-		}
 	}
-	slices.Sort(s.next.AwaitedGroups)
 	return nil
 }
 
