@@ -125,7 +125,8 @@ func (e *exchange) Read(buffer []byte) (int, error) {
 	case err == nil:
 		e.body = bodyPartial
 		return count, nil
-	case errors.Is(err, io.EOF):
+	// net/http reports a truncation only once, and io.ReadFull drops an error that comes with a full buffer.
+	case errors.Is(err, io.EOF) && e.body != bodyFailed:
 		e.body = bodyComplete
 		return count, io.EOF
 	}
