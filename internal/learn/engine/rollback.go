@@ -100,7 +100,8 @@ func (e *Editor) restoreFoldedGroups(ctx context.Context, id uint64, checkpoints
 
 // withdrawEntries removes the entries that the group id has published after restored. Each head and each checkpoint
 // that is one of them points to restored instead. A live or folded group with such a head loses all its own IDs too,
-// since its devices have trained from that head. It returns the rollbacks of the live ones.
+// since its devices have trained from that head. The versions in which a child served one are discarded.
+// It returns the rollbacks of the live ones.
 func (e *Editor) withdrawEntries(id uint64, restored *registry.Entry) (events []Event) {
 	withdrawal := e.newWithdrawal(id, restored)
 	isWithdrawn := func(entry *registry.Entry) bool { return withdrawal.Contains(entry.ID) }
@@ -116,6 +117,10 @@ func (e *Editor) withdrawEntries(id uint64, restored *registry.Entry) (events []
 		for index, checkpoint := range group.Checkpoints {
 			if fold := checkpoint.Fold; fold != nil && isWithdrawn(fold.Entry) {
 				group.addWithdrawals(e.newWithdrawal(fold.Seed.ID, restored))
+				e.replacePool(e.state.Pool.DiscardVersions(seed.ID, fold.Seed.ID, checkpoint.Version))
+			}
+			if seed.ID != id && isWithdrawn(checkpoint.Entry) {
+				e.replacePool(e.state.Pool.DiscardVersions(seed.ID, seed.ID, checkpoint.Version+1))
 			}
 			group.Checkpoints[index] = checkpoint.replaceEntries(isWithdrawn, restored)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // A device of the child stores its fine-tuned model under the child's ID, whichever group the child has joined since.
@@ -32,6 +33,35 @@ func TestRollbackWithdrawsModelsOfEveryChildThatSharedItsHead(t *testing.T) {
 	}
 }
 
+func TestRollbackDiscardsUpdatesThatChildrenTrainedFromWithdrawnHead(t *testing.T) {
+	for name, editChild := range map[string]func(c *testTask, child uint64){
+		"unchanged": func(*testTask, uint64) {},
+		"merged": func(c *testTask, child uint64) {
+			c.applyOperation(api.Operation{Type: api.EventMerge, Group: child, Successor: 2})
+		},
+		"released": func(c *testTask, child uint64) {
+			c.runEpoch(c.newUpdates(20, child, c.GetBase(child), make(Values, c.Layout.ParameterCount)))
+			c.applyOperation(api.Operation{Type: api.EventPause, Group: child})
+			c.applyOperation(api.Operation{Type: api.EventApprove, Group: child, IsForced: true})
+			require.True(c.t, c.Groups[child].Head.ID.Group == child, "the child has released nothing")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTrainedGroups(t, []float32{10, 0}, []float32{0, 10})
+			target := c.Groups[1].Checkpoints[0]
+			child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, []float32{10, 1})[0].Child
+			withdrawnBase, otherBase := c.GetBase(child), c.GetBase(2)
+			editChild(c.testTask, child)
+			c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: target.Version})
+			require.True(t, c.isDiscarded(withdrawnBase, 2), "an update from the withdrawn head keeps its weight")
+			require.True(t, !c.isDiscarded(otherBase, 2), "an update from another group's head loses its weight")
+			if c.Groups[child] != nil {
+				require.True(t, !c.isDiscarded(c.GetBase(child), child), "an update from the child's present head loses its weight")
+			}
+		})
+	}
+}
+
 func TestPausedChildKeepsInheritedModelWhileParentReleases(t *testing.T) {
 	c := newTrainedGroups(t, []float32{10, 0})
 	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, []float32{10, 1})[0].Child
@@ -47,4 +77,14 @@ func TestPausedChildKeepsInheritedModelWhileParentReleases(t *testing.T) {
 		require.True(t, isInherited && deployment.GetModelGroup() == child, "the offer is %v, expected the head", deployment.Offer.ID)
 		require.True(t, !deployment.Offer.ID.Precedes(c.Groups[1].Head.ID), "a former client of the parent gets its earlier entry")
 	}
+}
+
+func TestRollbackRecreatesEveryGroupThatWasMergedSince(t *testing.T) {
+	c := newTrainedGroups(t, []float32{10, 0}, []float32{0, 10}, []float32{-10, 0}, []float32{0, -10}, []float32{10, 10})
+	target := c.Groups[1].Checkpoints[0]
+	for id := uint64(2); id <= 5; id++ {
+		c.applyOperation(api.Operation{Type: api.EventMerge, Group: id, Successor: 1})
+	}
+	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: target.Version})
+	require.True(xfail.Mark(t), len(c.Groups) == 5, "there are %d groups after the rollback, expected 5", len(c.Groups))
 }

@@ -20,6 +20,11 @@ func (p *Pool) DiscardModels(id, firstVersion, endVersion uint64, restoredMass *
 	return p.replaceSeeds(0, next)
 }
 
+// DiscardVersions returns the pool in which the live group holder records that group served only withdrawn models before endVersion.
+func (p *Pool) DiscardVersions(holder, group, endVersion uint64) *Pool {
+	return p.EditSeed(holder, func(state *SeedState) { state.addDiscardedRanges(&DiscardedRange{Group: group, EndVersion: endVersion}) })
+}
+
 func (s *SeedState) addDiscardedRanges(ranges ...*DiscardedRange) {
 	all := slices.Concat(s.DiscardedRanges, ranges)
 	slices.SortStableFunc(all, func(a, b *DiscardedRange) int { return cmp.Compare(a.EndVersion, b.EndVersion) })
