@@ -11,6 +11,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // uploadDistinctSignature uploads an update of the client "alice" with losses, and returns its group and the bytes of its signature.
@@ -63,5 +64,21 @@ func TestErasedSignatureLeavesTheBlobFilesWithinAMinute(t *testing.T) {
 		}
 		time.Sleep(45 * time.Second)
 		c.expectAbsentFromFiles(blobDirectory, signature)
+	})
+}
+
+func TestErasedLossesLeaveTheLedgerFiles(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.openTrial()
+		report, loss := buildReport(c.checkInEvaluator(10)), 0.87654321
+		report.ServedLoss = &loss
+		require.NoError(c, c.getCoordinator(1).ReportEvaluation(c.ctx, formatEvaluatorID(10), report))
+		require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, formatEvaluatorID(10)))
+		for range ledger.RetainedVersionCount {
+			c.flushEpoch(1)
+		}
+		time.Sleep(2 * time.Minute)
+		paths := c.findFiles(ledgerDirectory, tensor.AliasFloats([]float32{float32(loss)}))
+		require.True(xfail.Mark(c), len(paths) == 0, "the files %v hold a loss of the erased client", paths)
 	})
 }

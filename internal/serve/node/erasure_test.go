@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -31,17 +32,30 @@ func (c *testCluster) findStoredSignature(nodeID uint64, clientID string) []byte
 	return nil
 }
 
-// expectAbsentFromFiles fails for each file in subdirectory, on any node, that contains data.
-func (c *testCluster) expectAbsentFromFiles(subdirectory string, data []byte) {
-	c.Helper()
+// findFiles returns each file below subdirectory, on any node, that contains data.
+func (c *testCluster) findFiles(subdirectory string, data []byte) (found []string) {
 	for nodeID, options := range c.options {
-		for _, name := range require.Value(options.FS.List(options.getPath(subdirectory))) {
-			file := require.Value(options.FS.Open(options.FS.PathJoin(options.getPath(subdirectory), name)))
+		for paths := []string{options.getPath(subdirectory)}; len(paths) > 0; paths = paths[1:] {
+			if require.Value(options.FS.Stat(paths[0])).IsDir() {
+				for _, name := range require.Value(options.FS.List(paths[0])) {
+					paths = append(paths, options.FS.PathJoin(paths[0], name))
+				}
+				continue
+			}
+			file := require.Value(options.FS.Open(paths[0]))
 			if bytes.Contains(require.Value(io.ReadAll(file)), data) {
-				c.Errorf("%s/%s of node %d contains data, expected it to be absent", subdirectory, name, nodeID)
+				found = append(found, fmt.Sprintf("%s of node %d", paths[0], nodeID))
 			}
 			require.NoError(c, file.Close())
 		}
+	}
+	return found
+}
+
+func (c *testCluster) expectAbsentFromFiles(subdirectory string, data []byte) {
+	c.Helper()
+	for _, path := range c.findFiles(subdirectory, data) {
+		c.Errorf("%s contains data, expected it to be absent", path)
 	}
 }
 

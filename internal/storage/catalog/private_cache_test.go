@@ -13,6 +13,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // createPrivateState returns a state with two served models, and their names.
@@ -67,4 +68,18 @@ func TestPrivateRequestDoesNotDelayEviction(t *testing.T) {
 	}
 	_, isRequestedCached := cache.findBody(bodyKey{name: requested})
 	require.True(t, !isRequestedCached, "the oldest body outlasted a newer one, because a client requested it")
+}
+
+func TestPrivateModelsBeyondPreloadLimitDoNotRevealRequestedGroup(t *testing.T) {
+	state, first, second := createPrivateState(api.EncodingF32)
+	listCached := func(requested string) (isCached [2]bool) {
+		store := &Store{bodies: newBodyCache(NewBodyMemory(512))}
+		require.Value(store.GetNamedModel(t.Context(), state, requested, ""))
+		for index, name := range []string{first, second} {
+			_, isCached[index] = store.bodies.findBody(bodyKey{name: name})
+		}
+		return isCached
+	}
+	afterFirst, afterSecond := listCached(first), listCached(second)
+	require.True(xfail.Mark(t), afterFirst == afterSecond, "the cache holds %v or %v, depending on the request", afterFirst, afterSecond)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // fakeSource is a cluster whose models hold their own head.
@@ -478,4 +479,14 @@ func TestLocalesRankGroupsByTheirClients(t *testing.T) {
 		"it": {4}, "zh": {3}, "zh-hant": {3}, "zh-hant-tw": {3},
 	}
 	require.True(t, reflect.DeepEqual(actual, expected), "the locales are %v, expected %v", actual, expected)
+}
+
+func TestSecondDirectoryGetsNoModelOfFewFurtherClients(t *testing.T) {
+	source := newFakeSource()
+	source.releaseModel(1, 1)
+	first := require.Value(runPublisher(source, t.TempDir(), 0, true))
+	require.True(t, len(first.Groups) == 1, "the first directory has the groups %+v", first.Groups)
+	source.releaseModel(1, 1)
+	second := require.Value(runPublisher(source, t.TempDir(), 0, true))
+	require.True(xfail.Mark(t), len(second.Groups) == 0, "the second directory has a model whose clients overlap the first one's")
 }
