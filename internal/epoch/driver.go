@@ -90,7 +90,7 @@ func (r *Runner) driveEpochs(ctx context.Context, replacedVersion uint64) {
 		defer cancel()
 		_, _ = r.Ledger.WaitForView(ctx, isReplaced)
 	})
-	reviewer := newBackgroundReviewer(func(state *catalog.State) (int, int) { return r.Capacity.GetGroupLimits(ctx, state) })
+	reviewer := newBackgroundReviewer(func(state *catalog.State) (int, int) { return r.Capacity.GetGroupLimits(ctx, state) }, r.Logger)
 	d := &driver{
 		Runner: r, reviewer: reviewer, links: newLinkMonitor(r),
 		suspectWorkers: suspects{}, suspectOwners: suspects{}, countedTime: time.Now(),

@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/epoch/capacity"
@@ -56,7 +57,8 @@ func newEditor(
 }
 
 // editCatalog completes the Publish command of e, and replicates the blobs that its events create.
-func (d *driver) editCatalog(ctx context.Context, e *editor, view *ledger.View) error {
+func (d *driver) editCatalog(ctx context.Context, e *editor, view *ledger.View) (err error) {
+	defer syncutil.RecoverPanic(&err)
 	if err := e.addResetEvents(); err != nil {
 		return err
 	}
@@ -111,7 +113,8 @@ func (e *editor) recordProposalFailure(cause error, control *ledgerpb.Control) {
 }
 
 // computeEdit returns the result of edit, which it rejects if the catalog cannot store it. e.state is unchanged.
-func (e *editor) computeEdit(edit func(*engine.Editor) ([]engine.Event, error)) (*engine.State, []engine.Event, error) {
+func (e *editor) computeEdit(edit func(*engine.Editor) ([]engine.Event, error)) (_ *engine.State, _ []engine.Event, err error) {
+	defer syncutil.RecoverPanic(&err)
 	draft := engine.NewEditor(e.state)
 	events, err := edit(draft)
 	if err != nil {

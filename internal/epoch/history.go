@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -12,7 +13,8 @@ import (
 )
 
 // addHistory adds a sample of each group to the finished Publish command, and the wall-clock time now to its events.
-func (e *sealedEpoch) addHistory(publish *ledgerpb.Publish, now time.Time) error {
+func (e *sealedEpoch) addHistory(publish *ledgerpb.Publish, now time.Time) (err error) {
+	defer syncutil.RecoverPanic(&err)
 	for _, event := range publish.Events {
 		event.UnixMilliseconds = now.UnixMilli()
 	}

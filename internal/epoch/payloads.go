@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/acfl/acfl/internal/base/bufferpool"
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/storage/payload"
@@ -62,7 +63,8 @@ func (e *sealedEpoch) visitBody(updateIndex int, data []byte, visit func(body []
 }
 
 // visitUpdate is visitBody for the parsed body.
-func (e *sealedEpoch) visitUpdate(updateIndex int, data []byte, visit func(update *task.Update)) error {
+func (e *sealedEpoch) visitUpdate(updateIndex int, data []byte, visit func(update *task.Update)) (err error) {
+	defer syncutil.RecoverPanic(&err)
 	return e.visitBody(updateIndex, data, func(body []byte) error {
 		update, err := e.state.Task.ParseAcceptedUpdate(body)
 		if err != nil {

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/review"
@@ -30,6 +32,7 @@ const (
 type backgroundReviewer struct {
 	// getGroupLimits is capacity.Monitor.GetGroupLimits.
 	getGroupLimits func(*catalog.State) (maxAddedCount, maxKeptCount int)
+	logger         *slog.Logger
 
 	mutex sync.Mutex
 	// reviewer is guarded by mutex, which a review holds throughout.
@@ -63,8 +66,8 @@ type queuedSample struct {
 	byteCount int
 }
 
-func newBackgroundReviewer(getGroupLimits func(*catalog.State) (int, int)) *backgroundReviewer {
-	return &backgroundReviewer{getGroupLimits: getGroupLimits, reviewer: review.New(rand.Uint64())}
+func newBackgroundReviewer(getGroupLimits func(*catalog.State) (int, int), logger *slog.Logger) *backgroundReviewer {
+	return &backgroundReviewer{getGroupLimits: getGroupLimits, logger: logger, reviewer: review.New(rand.Uint64())}
 }
 
 // startReview takes the samples of an epoch that was just published, and starts a review unless one is running or has intents left.
@@ -91,6 +94,13 @@ func (b *backgroundReviewer) reviewInBackground(state *catalog.State) {
 	b.result, b.startTime, b.reviewedPool = result, time.Now(), state.Pool
 	b.running.Go(func() {
 		defer close(result)
+		var err error
+		defer func() {
+			if err != nil {
+				b.logger.Error("the review failed", "version", state.GetVersion(), "error", err)
+			}
+		}()
+		defer syncutil.RecoverPanic(&err)
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.queueMutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 )
@@ -83,7 +84,8 @@ func (d *driver) getMinEpochDuration() time.Duration {
 }
 
 // buildSeal counts the time up to countedTime, and the oldest pending advance.
-func (d *driver) buildSeal(ctx context.Context, view *ledger.View, countedTime time.Time) (*ledgerpb.Seal, error) {
+func (d *driver) buildSeal(ctx context.Context, view *ledger.View, countedTime time.Time) (_ *ledgerpb.Seal, err error) {
+	defer syncutil.RecoverPanic(&err)
 	seal := &ledgerpb.Seal{Epoch: view.GetOpenEpoch(), ElapsedMilliseconds: uint64(countedTime.Sub(d.countedTime).Milliseconds())}
 	limitElapsed := func(milliseconds uint64) uint64 { return milliseconds }
 	state, err := d.loadBaseState(ctx, view, listDiscards(view))

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/learn/check"
@@ -88,7 +89,8 @@ func (r *Runner) loadSealedEpoch(ctx context.Context, number, discardCount uint6
 }
 
 // planEpoch also returns the epoch with an error of LoadRowScales, which is its only read of a blob.
-func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (*sealedEpoch, error) {
+func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (_ *sealedEpoch, err error) {
+	defer syncutil.RecoverPanic(&err)
 	sealed := &sealedEpoch{
 		number:  view.Control.Sealed.Epoch,
 		view:    view,

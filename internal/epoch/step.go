@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/engine"
@@ -47,7 +48,8 @@ func (s *stepper) advanceSeed(ctx context.Context, id uint64, sum *seedSum) (ste
 		return stepResult{record: record, tally: sum.tally}, stepErr
 	case errors.Is(stepErr, blob.ErrNotFound) && s.isLearnerLost(s.state.Groups[id], stepErr):
 		stepErr = fmt.Errorf("%w: %w", errLearnerLost, stepErr)
-	case s.mode == epochpb.StepMode_STEP_MODE_STRICT && !errors.Is(stepErr, catalog.ErrNonFinite):
+	case s.mode == epochpb.StepMode_STEP_MODE_STRICT && !errors.Is(stepErr, catalog.ErrNonFinite) &&
+		!errors.Is(stepErr, syncutil.ErrPanic):
 		return stepResult{}, stepErr
 	}
 	sum, err := s.gatherSum(id)
@@ -74,7 +76,8 @@ func (s *stepper) deferStep(ctx context.Context, id uint64, sum *seedSum, cause 
 	return stepResult{record, sum.tally, resetsLearner}, nil
 }
 
-func (s *stepper) stepSeed(ctx context.Context, id uint64, sums engine.Sums) (*ledgerpb.Seed, error) {
+func (s *stepper) stepSeed(ctx context.Context, id uint64, sums engine.Sums) (_ *ledgerpb.Seed, err error) {
+	defer syncutil.RecoverPanic(&err)
 	seed, group, err := s.plan.StepSeed(ctx, id, sums)
 	if err != nil {
 		return nil, err
@@ -85,7 +88,8 @@ func (s *stepper) stepSeed(ctx context.Context, id uint64, sums engine.Sums) (*l
 	return s.encodeSeed(ctx, seed, group)
 }
 
-func (s *stepper) bufferSeed(ctx context.Context, id uint64, sums engine.Sums, resetsLearner bool) (*ledgerpb.Seed, error) {
+func (s *stepper) bufferSeed(ctx context.Context, id uint64, sums engine.Sums, resetsLearner bool) (_ *ledgerpb.Seed, err error) {
+	defer syncutil.RecoverPanic(&err)
 	seed, group, err := s.plan.BufferSeed(ctx, id, sums, resetsLearner)
 	if err != nil {
 		return nil, err

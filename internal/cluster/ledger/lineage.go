@@ -114,12 +114,17 @@ func copyMap[Value any](source map[uint64]Value) map[uint64]Value {
 	return copied
 }
 
+// TrimEvidence deletes the evidence of event unless the lineage needs it. That of a settings event can have 1 MiB.
+func TrimEvidence(event *ledgerpb.Event) {
+	if FindRestoredGroup(event) == 0 {
+		event.Evidence = nil
+	}
+}
+
 func (l *Ledger) loadLineage(reader kv.Reader) error {
 	var events []*ledgerpb.Event
 	err := l.view.ScanEvents(reader, 0, func(event *ledgerpb.Event) bool {
-		if FindRestoredGroup(event) == 0 {
-			event.Evidence = nil // That of a settings event can have 1 MiB.
-		}
+		TrimEvidence(event)
 		events = append(events, event)
 		return true
 	})

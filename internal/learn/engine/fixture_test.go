@@ -98,6 +98,10 @@ func (c *testTask) runEpochAfterRecovery(updates []testUpdate, recoveries map[ui
 		seeds, groups[id] = append(seeds, seed), group
 	}
 	c.State = epoch.BuildState(seeds, groups)
+	require.NoError(c.t, c.CheckLengths(c.t.Context(), func(vector Vector) (int, error) {
+		values, err := vector.ReadValues(c.t.Context())
+		return len(values), err
+	}))
 }
 
 // applyOperation publishes an empty epoch with operation. A split moves the parent and the child to centroids.

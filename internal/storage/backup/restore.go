@@ -11,11 +11,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/migration"
 	"github.com/acfl/acfl/internal/storage/backup/backuppb"
+	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
@@ -95,7 +97,7 @@ func Restore(ctx context.Context, target Target, input io.Reader, now time.Time)
 	return restored.EventCount + 1, err
 }
 
-// loadBackup stores the chunks of input, and returns its state. It calls visitEntries concurrently.
+// loadBackup stores the chunks of input, and returns its state once the whole backup is valid. It calls visitEntries concurrently.
 func (target Target) loadBackup(
 	ctx context.Context, input io.Reader, voters []uint64, visitEntries func(context.Context, *ledgerpb.Import) error,
 ) (*ledgerpb.CreateTask, error) {
@@ -109,7 +111,11 @@ func (target Target) loadBackup(
 		return nil, fmt.Errorf("%w: it has format version %d, and this cluster %d; upgrade every member first",
 			ErrInvalid, converter.FormatVersion, version)
 	}
+	validation := &validator{chunks: map[blob.Digest]catalog.ChunkSummary{}}
 	importEntries := func(ctx context.Context, entries *ledgerpb.Import) error {
+		if err := validation.addEntries(entries); err != nil {
+			return err
+		}
 		if err := clearLiftedBlocks(target.DefaultLedger, entries.Clients); err != nil {
 			return err
 		}
@@ -129,7 +135,7 @@ func (target Target) loadBackup(
 		}
 		// Once the task exists, each node fetches those chunks that it needs whole.
 		var batch catalog.Batch
-		batch.AddChunk(record.GetBlob())
+		validation.addChunk(batch.AddChunk(record.GetBlob()), record.GetBlob())
 		return store.Replicate(ctx, &batch, stamp, voters)
 	})
 	if err != nil {
@@ -138,9 +144,18 @@ func (target Target) loadBackup(
 	if state.Task == nil || state.Catalog == nil {
 		return nil, fmt.Errorf("%w: the last record has no task or no catalog", ErrInvalid)
 	}
+	// The conversion of an earlier format reads the chunks that it needs, and writes others.
+	if converter.FormatVersion >= ledger.BaseFormatVersion {
+		if err := validation.checkChunks(state); err != nil {
+			return nil, err
+		}
+	}
 	remaining, err := converter.ConvertState(ctx, state, store, stamp, voters)
 	if err != nil {
 		return nil, fmt.Errorf("convert the backup of format %d: %w", converter.FormatVersion, err)
+	}
+	if err := validation.checkState(ctx, store, state); err != nil {
+		return nil, err
 	}
 	for clients := range slices.Chunk(remaining.Clients, maxClientsPerRecord) {
 		if err := importEntries(ctx, &ledgerpb.Import{Clients: clients}); err != nil {
@@ -183,7 +198,10 @@ func importRecords(
 		if state := record.GetState(); state != nil {
 			return state, group.Wait()
 		}
-		group.Go(func() error { return importRecord(ctx, record) })
+		group.Go(func() (err error) {
+			defer syncutil.RecoverPanic(&err)
+			return importRecord(ctx, record)
+		})
 	}
 	_ = group.Wait()
 	return nil, context.Cause(ctx)

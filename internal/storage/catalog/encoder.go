@@ -11,6 +11,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/bufferpool"
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/placement"
@@ -188,7 +189,8 @@ func (s *Store) loadBase(ctx context.Context, state *State, name string) ([]byte
 	return s.readStoredBody(ctx, state, name), nil
 }
 
-func encodeModel(ctx context.Context, state *State, source modelSource, baseName string, baseBody []byte) ([]byte, error) {
+func encodeModel(ctx context.Context, state *State, source modelSource, baseName string, baseBody []byte) (_ []byte, err error) {
+	defer syncutil.RecoverPanic(&err)
 	parameters, err := source.vector.ReadValues(ctx)
 	switch {
 	case err != nil:
