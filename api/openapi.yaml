@@ -1100,6 +1100,7 @@ components:
         state: {type: string, enum: [starting, recovering, repairing, serving, unavailable, draining, removed, failed]}
         unavailable_reason: {type: string, description: Why the node refuses clients; absent while it is repairing or serving}
         stalled_epoch: {type: integer, description: The epoch whose seal or publication is long overdue; absent otherwise}
+        progress: {type: string, description: "The flushes, operations and repairs of all tasks, for display; absent if there are none"}
         privacy: {$ref: "#/components/schemas/PrivacyStatus"}
         predecessor: {type: string, description: "The task whose groups this one inherited, if any"}
         transition_group_count: {type: integer, description: The groups that have a transition; absent if none has}

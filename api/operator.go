@@ -248,6 +248,8 @@ type Status struct {
 	Alarms         []string `json:"alarms"`
 	// StalledEpoch is the epoch whose seal or publication is long overdue, or 0.
 	StalledEpoch uint64 `json:"stalled_epoch,omitempty"`
+	// Progress describes the flushes, operations and repairs of all tasks, for display.
+	Progress string `json:"progress,omitempty"`
 	// Privacy is nil unless the task is differentially private.
 	Privacy *PrivacyStatus `json:"privacy,omitempty"`
 	Succession

@@ -172,6 +172,7 @@ func (a *Admin) downloadBody(ctx context.Context, path string) (content []byte, 
 // A retry after a lost reply adds flush.AdvanceSeconds to the task time again.
 func (a *Admin) Flush(ctx context.Context, flush api.FlushRequest) (reply api.FlushReply, err error) {
 	r := a.newRequest(http.MethodPost, "/v1/flush", jsonContentType)
+	r.minAttemptTimeout = maxSilenceDuration
 	if r.body, err = json.Marshal(flush); err != nil {
 		return reply, err
 	}
@@ -279,7 +280,7 @@ func (a *Admin) changeClient(ctx context.Context, method, clientID, suffix strin
 		return err
 	}
 	r := a.newRequest(method, path+suffix, "")
-	r.minAttemptTimeout = operatorReplyTimeout
+	r.minAttemptTimeout = maxSilenceDuration
 	return a.sender.sendRequest(ctx, r)
 }
 

@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// operatorReplyTimeout exceeds the time after which a node gives up an operator's request and names the cause.
-	operatorReplyTimeout = 150 * time.Second
 	// maxSilenceDuration applies where a load balancer passes the probes to other nodes.
+	// A running node ends an operator's request itself once that makes no progress, and names the cause.
 	maxSilenceDuration = 15 * time.Minute
 	silenceCheckCount  = 4
 )

@@ -24,6 +24,7 @@ the alarm in "acfl status" names the epoch. It is refused until every voter answ
 	var advance time.Duration
 	flush := defineOperatorCommand(&cobra.Command{Use: "flush", Short: "Wait until every acknowledged update is published"},
 		func(call operatorCall) (api.FlushReply, error) {
+			defer call.showProgress()()
 			return call.admin.Flush(call.ctx, api.FlushRequest{AdvanceSeconds: advance.Seconds()})
 		},
 		func(output io.Writer, reply api.FlushReply) {

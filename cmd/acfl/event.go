@@ -57,6 +57,7 @@ func defineOperation(command *cobra.Command, build func(operatorCall) (api.Opera
 		if err != nil {
 			return api.Event{}, err
 		}
+		defer call.showProgress()()
 		return call.admin.Operate(call.ctx, operation)
 	}, printEvent)
 }

@@ -95,6 +95,7 @@ func defineMemberChange(command *cobra.Command, result string, change func(call 
 		if err != nil {
 			return memberChange{}, err
 		}
+		defer call.showProgress()()
 		return memberChange{NodeID: nodeID, Result: result}, change(call, nodeID)
 	}, func(output io.Writer, change memberChange) {
 		fmt.Fprintf(output, "Node %d is %s\n", change.NodeID, change.Result)

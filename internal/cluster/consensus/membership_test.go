@@ -131,14 +131,8 @@ func TestInvalidMembershipChangesAreRejected(t *testing.T) {
 }
 
 func TestRemovalCompletesOnlyAfterSecondPreparation(t *testing.T) {
-	var callCount atomic.Int32
 	configure := func(options *Options) {
-		options.PrepareToReconfigure = func(context.Context) error {
-			if callCount.Add(1) > 1 {
-				return errors.New("an epoch is unpublished")
-			}
-			return nil
-		}
+		options.CompleteRemoval = func(context.Context) error { return errors.New("an epoch is unpublished") }
 	}
 	runClusterTest(t, 3, 46, configure, func(t *testing.T, c *testCluster) {
 		leader, followers := c.findRoles()

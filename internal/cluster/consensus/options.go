@@ -97,8 +97,9 @@ type Options struct {
 	PrepareToVote func(context.Context) error
 	// PrepareToReconfigure, if set, is called on the leader before each change
 	// of the set of voter node IDs, which proceeds only after it returns nil.
-	// It is called again after a removal, before that is reported as complete.
 	PrepareToReconfigure func(context.Context) error
+	// CompleteRemoval, if set, is called on the leader after RemoveMember has taken effect, which succeeds only after it returns nil.
+	CompleteRemoval func(context.Context) error
 
 	// TrustedIncarnation makes the replica count its own disk if it names that disk's previous start, as its alarm does.
 	TrustedIncarnation string

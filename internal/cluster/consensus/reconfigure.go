@@ -44,12 +44,12 @@ func (r *Replica) AddMember(ctx context.Context, nodeID uint64, peerAddress stri
 
 // RemoveMember removes a node, unless the reachable voters that remain would
 // not be a majority. A node that removes itself loses its connections, and so
-// cannot wait for the PrepareToReconfigure that follows the change.
+// cannot wait for CompleteRemoval.
 func (r *Replica) RemoveMember(ctx context.Context, nodeID uint64) error {
 	return r.removeMember(ctx, nodeID, false)
 }
 
-// RemoveLostMember is RemoveMember without PrepareToReconfigure, for a node that the leader cannot reach.
+// RemoveLostMember is RemoveMember without PrepareToReconfigure and CompleteRemoval, for a node that the leader cannot reach.
 func (r *Replica) RemoveLostMember(ctx context.Context, nodeID uint64) error {
 	return r.removeMember(ctx, nodeID, true)
 }
@@ -148,9 +148,8 @@ func (c *reconfigurer) handleChange(ctx context.Context, fromNodeID uint64, requ
 			// needs the previous quorum. The commit index is stored only along
 			// with entries, so one more entry makes the change final.
 			_, err := c.submitProposal(ctx, &wire.Command{IsBarrier: true}, false)
-			if err == nil && request.Type == wire.ChangeRequest_REMOVE && !request.IsLost && c.options.PrepareToReconfigure != nil {
-				// Data that was written since the preparation may have counted the removed node as a storage node.
-				err = c.options.PrepareToReconfigure(ctx)
+			if err == nil && request.Type == wire.ChangeRequest_REMOVE && !request.IsLost && c.options.CompleteRemoval != nil {
+				err = c.options.CompleteRemoval(ctx)
 			}
 			return &wire.ChangeReply{}, err
 		}

@@ -38,6 +38,12 @@ func (s *Set) upgradeFormat(store kv.Store) {
 
 func (l *Ledger) upgradeFormat(store kv.Store) {
 	if !l.view.HasFormat6() {
-		l.updateControl(store, func(control *ledgerpb.Control) { control.FormatVersion = FormatVersion })
+		l.updateControl(store, func(control *ledgerpb.Control) {
+			control.FormatVersion = FormatVersion
+			// Format 5 has no record of whether the repair after a change of the voters has ended.
+			if control.Generation > 1 {
+				l.view.scheduleRepair(control)
+			}
+		})
 	}
 }

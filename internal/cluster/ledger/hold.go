@@ -52,6 +52,19 @@ func (v *View) GetFlushedEpoch() uint64 {
 	return v.Control.FlushedEpoch
 }
 
+// CountFlushedUpdates returns the number of unpublished updates that a flush waits for.
+func (v *View) CountFlushedUpdates() (count int) {
+	if v.GetAppliedEpoch() >= v.Control.FlushedEpoch {
+		return 0
+	}
+	for _, batch := range v.UnsealedBatches {
+		if batch.Epoch <= v.Control.FlushedEpoch {
+			count += len(batch.Updates)
+		}
+	}
+	return count + len(v.SealedUpdates)
+}
+
 // isFlushOverdue reports whether a flush still waits although its epoch is published.
 func (v *View) isFlushOverdue() bool {
 	return v.Control.FirstHeldEpoch != 0 && v.Control.FirstHeldEpoch <= v.Control.FlushedEpoch

@@ -132,6 +132,8 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 		err = l.submitOperation(store, kind.SubmitOperation)
 	case *ledgerpb.Command_ChangeClient:
 		err = l.changeClient(store, kind.ChangeClient)
+	case *ledgerpb.Command_CompleteRepair:
+		err = l.completeRepair(store, kind.CompleteRepair)
 	case *ledgerpb.Command_UpgradeFormat:
 		// Set.Apply has raised the version.
 	case *ledgerpb.Command_MigrationPart:
@@ -159,6 +161,9 @@ func (l *Ledger) ApplyVoters(store kv.Store, voters []uint64) error {
 		l.updateControl(store, func(control *ledgerpb.Control) {
 			control.Voters = slices.Clone(voters)
 			control.Generation++
+			if l.view.HasFormat6() {
+				l.view.scheduleRepair(control)
+			}
 		})
 	}
 	return nil

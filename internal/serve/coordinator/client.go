@@ -68,19 +68,19 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 	}
 	c.Spool.DiscardClient(ctx, clientID)
 	// The first epoch removes the client from the groups and the reviewer. After the second, its payloads are garbage.
-	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
-	defer cancel()
-	for remainingCount := 1 + ledger.StampWindow; remainingCount > 0; {
-		view, err := c.Ledger.PublishOpenEpoch(ctx, erasureEpochDuration)
-		if err != nil {
-			return err
+	return c.runWhilePublishing(ctx, func(ctx context.Context) error {
+		for remainingCount := 1 + ledger.StampWindow; remainingCount > 0; {
+			view, err := c.Ledger.PublishOpenEpoch(ctx, erasureEpochDuration)
+			if err != nil {
+				return err
+			}
+			// An epoch that holds an update of the client postpones the erasure.
+			if !view.ListErasedClients()[string(computeClientKey(clientID))] {
+				remainingCount--
+			}
 		}
-		// An epoch that holds an update of the client postpones the erasure.
-		if !view.ListErasedClients()[string(computeClientKey(clientID))] {
-			remainingCount--
-		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (c *Coordinator) changeClient(ctx context.Context, clientKey []byte, action ledgerpb.ChangeClient_Action) error {

@@ -32,7 +32,7 @@ import (
 const (
 	// requestTimeout bounds a client's request once its body has arrived. It outlasts an election.
 	requestTimeout = 5 * time.Second
-	// operatorTimeout bounds a request that waits for a publication or for large blobs.
+	// operatorTimeout bounds the time in which an operator's request makes no progress.
 	operatorTimeout = 2 * time.Minute
 )
 
@@ -61,6 +61,8 @@ type Options struct {
 	Tasks *TaskSet
 	// Repaired is closed once the cluster depends on nothing that this node's disk may have lost before its start.
 	Repaired <-chan struct{}
+	// CheckRemoval returns the reason why the other voters cannot carry the tasks without a node.
+	CheckRemoval func(ctx context.Context, nodeID uint64, isLost bool) error
 	// CompleteRemoval returns once no task's data depends on the disk of a former member.
 	CompleteRemoval func(context.Context) error
 }

@@ -18,14 +18,21 @@ func (c *Coordinator) Flush(ctx context.Context, request api.FlushRequest) (api.
 		return api.FlushReply{}, api.NewProblem(api.CodeInvalidRequest,
 			"advance_s is %g, expected 0 to %.0f", request.AdvanceSeconds, maxFlushAdvance.Seconds())
 	}
-	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
-	defer cancel()
-	if _, err := c.readTaskView(ctx); err != nil {
-		return api.FlushReply{}, err
-	}
-	view, err := c.flushEpoch(ctx, time.Duration(request.AdvanceSeconds*float64(time.Second)))
+	earlier, err := c.readTaskView(ctx)
 	if err != nil {
 		return api.FlushReply{}, err
+	}
+	var view *ledger.View
+	if err := c.runWhilePublishing(ctx, func(ctx context.Context) (err error) {
+		view, err = c.flushEpoch(ctx, time.Duration(request.AdvanceSeconds*float64(time.Second)))
+		return err
+	}); err != nil {
+		return api.FlushReply{}, err
+	}
+	// A replacement ends the wait, but drops the unpublished updates.
+	if version := view.Control.Task.GetReplacedVersion(); version != earlier.Control.Task.ReplacedVersion {
+		return api.FlushReply{}, api.NewProblem(api.CodeOperationRejected,
+			"a restore has replaced the task at version %d, and dropped the updates that the flush waited for", version)
 	}
 	return api.FlushReply{Version: view.Catalog.Version}, nil
 }

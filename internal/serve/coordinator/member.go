@@ -32,6 +32,9 @@ func (c *Coordinator) RemoveMember(ctx context.Context, nodeID uint64) error {
 		return api.NewProblem(api.CodeUnavailable, "node %d cannot remove itself; send the request to another node", nodeID)
 	}
 	return c.changeMembers(ctx, func(ctx context.Context) error {
+		if err := c.CheckRemoval(ctx, nodeID, false); err != nil {
+			return api.NewProblem(api.CodeOperationRejected, "%v", err)
+		}
 		err := c.Ledger.Replica.RemoveMember(ctx, nodeID)
 		isMember := slices.ContainsFunc(c.Ledger.Replica.GetStatus().Members, func(member consensus.Member) bool {
 			return member.NodeID == nodeID
@@ -45,18 +48,23 @@ func (c *Coordinator) RemoveMember(ctx context.Context, nodeID uint64) error {
 
 // RemoveLostMember removes a stopped node at once, and gives up its disk. It works while a task is stalled or a blob is lost.
 func (c *Coordinator) RemoveLostMember(ctx context.Context, nodeID uint64) error {
-	return c.changeMembers(ctx, func(ctx context.Context) error { return c.Ledger.Replica.RemoveLostMember(ctx, nodeID) })
+	return c.changeMembers(ctx, func(ctx context.Context) error {
+		if err := c.CheckRemoval(ctx, nodeID, true); err != nil {
+			return api.NewProblem(api.CodeOperationRejected, "%v", err)
+		}
+		return c.Ledger.Replica.RemoveLostMember(ctx, nodeID)
+	})
 }
 
 func (c *Coordinator) changeMembers(ctx context.Context, change func(context.Context) error) error {
 	if err := c.checkQuorum(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
+	ctx, cancel := boundByProgress(ctx, c.describeProgress)
 	defer cancel()
 	err := change(ctx)
 	if errors.Is(err, consensus.ErrRejected) {
 		return api.NewProblem(api.CodeOperationRejected, "%v", err)
 	}
-	return err
+	return addCause(ctx, err)
 }

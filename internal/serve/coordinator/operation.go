@@ -14,9 +14,15 @@ import (
 )
 
 // Operate queues an operation for the next publication, and returns the first event that it caused.
-func (c *Coordinator) Operate(ctx context.Context, request api.Operation) (api.Event, error) {
-	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
-	defer cancel()
+func (c *Coordinator) Operate(ctx context.Context, request api.Operation) (event api.Event, err error) {
+	err = c.runWhilePublishing(ctx, func(ctx context.Context) (err error) {
+		event, err = c.runOperation(ctx, request)
+		return err
+	})
+	return event, err
+}
+
+func (c *Coordinator) runOperation(ctx context.Context, request api.Operation) (api.Event, error) {
 	view, err := c.readTaskView(ctx)
 	if err != nil {
 		return api.Event{}, err

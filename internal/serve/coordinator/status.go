@@ -27,6 +27,7 @@ func (c *Coordinator) GetStatus() api.Status {
 		StateHash:            replica.StateHash,
 		Members:              []api.Member{},
 		Privacy:              c.describePrivacy(view),
+		Progress:             c.describeProgress(),
 		Alarms:               append([]string{}, replica.Alarms...),
 	}
 	status.State, status.UnavailableReason = c.describeState(replica.State)

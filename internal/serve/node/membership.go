@@ -25,10 +25,33 @@ func (t *runningTask) publishEarlierPayloads(ctx context.Context) error {
 	if err != nil || !view.HasTask() {
 		return err
 	}
-	for lastEpoch := view.GetOpenEpoch() + ledger.StampWindow; view.GetAppliedEpoch() < lastEpoch; {
-		if view, err = t.ledger.Flush(ctx, 0); err != nil {
-			return fmt.Errorf("publish epoch %d: %w", lastEpoch, err)
-		}
+	// A flush can take many epochs, so only the last of these epochs gets one.
+	lastEpoch := view.GetOpenEpoch() + ledger.StampWindow
+	for err == nil && view.GetOpenEpoch() < lastEpoch {
+		view, err = t.ledger.PublishOpenEpoch(ctx, 0)
+	}
+	if err == nil {
+		_, err = t.ledger.Flush(ctx, 0)
+	}
+	if err != nil {
+		return fmt.Errorf("publish epoch %d: %w", lastEpoch, err)
+	}
+	return nil
+}
+
+// publishFormerVoterPayloads returns once every update that was accepted under other voters is published.
+// The ledger has the last epoch of those, so a repeated call does not start again.
+func (t *runningTask) publishFormerVoterPayloads(ctx context.Context) error {
+	view, err := t.ledger.ReadView(ctx)
+	if err != nil {
+		return err
+	}
+	if !view.HasFormat6() {
+		return t.publishEarlierPayloads(ctx)
+	}
+	lastEpoch := view.Control.PendingRepair.GetLastEpoch()
+	if _, err := t.ledger.WaitForAppliedEpoch(ctx, lastEpoch); err != nil {
+		return fmt.Errorf("publish epoch %d: %w", lastEpoch, err)
 	}
 	return nil
 }
@@ -38,17 +61,57 @@ func (n *Node) ensureBlobs(ctx context.Context, goal blob.Goal) error {
 	return n.runOnAllTasks(ctx, func(t *runningTask, ctx context.Context) error { return t.catalog.EnsureLiveBlobs(ctx, goal) })
 }
 
-// prepareToReconfigure returns once no data depends on storage nodes that were counted in an earlier membership:
-// all earlier payloads are published, and every blob survives the loss of half the present voters.
-// So it survives that of any minority after one more change. A repairing node counts only once it has its blobs.
-func (n *Node) prepareToReconfigure(ctx context.Context) error {
+// findStalledTask returns nil if no task is stalled.
+func (n *Node) findStalledTask() *runningTask {
 	for _, task := range n.listOpenTasks() {
 		if _, isStalled := task.epochs.CheckProgress(); isStalled {
-			return fmt.Errorf("%w: task %q is stalled; resolve that first, or remove a dead node with --lost",
-				consensus.ErrCannotPrepare, task.Name)
+			return task
 		}
 	}
-	if err := n.runOnAllTasks(ctx, (*runningTask).publishEarlierPayloads); err != nil {
+	return nil
+}
+
+func (n *Node) checkNoStall() error {
+	if task := n.findStalledTask(); task != nil {
+		return fmt.Errorf("%w: task %q is stalled; resolve that first, or remove a dead node with --lost",
+			consensus.ErrCannotPrepare, task.Name)
+	}
+	return nil
+}
+
+// checkRemoval allows the removal of a lost node during a stall whatever the disks carry, since a discard waits for every voter.
+func (n *Node) checkRemoval(ctx context.Context, nodeID uint64, isLost bool) error {
+	if isLost && n.findStalledTask() != nil {
+		return nil
+	}
+	return n.disk.CheckRemoval(ctx, nodeID)
+}
+
+// prepareToReconfigure returns once no data depends on storage nodes that were counted in an earlier membership, or that have failed.
+// Every blob then survives the loss of half the present voters, and so that of any minority after one more change.
+// A repairing node counts only once it has its blobs.
+func (n *Node) prepareToReconfigure(ctx context.Context) error {
+	if err := n.checkNoStall(); err != nil {
+		return err
+	}
+	if err := n.runOnAllTasks(ctx, (*runningTask).publishFormerVoterPayloads); err != nil {
+		return err
+	}
+	// While every voter serves, each payload survives the loss of one. A flush would only replace them by later ones.
+	if !n.areVotersServing(ctx) {
+		if err := n.runOnAllTasks(ctx, (*runningTask).publishEarlierPayloads); err != nil {
+			return err
+		}
+	}
+	return n.ensureBlobMargin(ctx)
+}
+
+// completeRemoval returns once no data depends on the disk of a former voter.
+func (n *Node) completeRemoval(ctx context.Context) error {
+	if err := n.checkNoStall(); err != nil {
+		return err
+	}
+	if err := n.runOnAllTasks(ctx, (*runningTask).publishFormerVoterPayloads); err != nil {
 		return err
 	}
 	return n.ensureBlobMargin(ctx)

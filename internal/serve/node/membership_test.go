@@ -57,15 +57,29 @@ func TestFailingMembershipChangesPublishFewEpochs(t *testing.T) {
 
 func TestRepeatedRemovalWaitsUntilNoDataDependsOnRemovedNode(t *testing.T) {
 	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		leader, blocked, removed := c.listNodes()
+		c.areBlobsBlocked[blocked].Store(true)
+		c.contributeUpdate(leader, 0, 0)
+		ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+		defer cancel()
+		require.ErrorIs(c, c.getCoordinator(leader).RemoveMember(ctx, removed), context.DeadlineExceeded)
+		require.True(c, len(c.getCoordinator(leader).GetStatus().Members) == 2, "the removal was not committed")
+
+		time.AfterFunc(5*time.Second, func() { c.areBlobsBlocked[blocked].Store(false) })
+		require.ErrorContains(c, c.getCoordinator(blocked).RemoveMember(c.ctx, removed), "is not a member")
+		appliedCount := c.getCoordinator(blocked).GetStatus().AppliedUpdateCount
+		require.True(c, appliedCount == 1, "%d updates are published after the reply, expected 1", appliedCount)
+	})
+}
+
+func TestRepeatedRemovalFailsUnlessMajorityHoldsEveryBlob(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
 		leader, failing, other := c.listNodes()
-		// An absent node ID has the same state as one whose removal was interrupted after its commit.
+		// An absent node ID has the same state as one whose removal was interrupted after its flush.
 		const removedNodeID = 4
 		c.areBlobsFailing[failing].Store(true)
 		c.contributeUpdate(leader, 0, 0)
-		require.ErrorContains(c, c.getCoordinator(failing).RemoveMember(c.ctx, removedNodeID), "node 4 is not a member")
-		appliedCount := c.getCoordinator(failing).GetStatus().AppliedUpdateCount
-		require.True(c, appliedCount == 1, "%d updates are published after the reply, expected 1", appliedCount)
-
+		c.flushEpoch(leader)
 		c.stopNode(other)
 		require.ErrorContains(c, c.getCoordinator(leader).RemoveMember(c.ctx, removedNodeID), "no majority holds every blob")
 	})

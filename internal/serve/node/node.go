@@ -187,7 +187,7 @@ func (n *Node) startComponents(o Options) (err error) {
 	n.ledger, err = replicated.Open(consensus.Options{
 		FS: o.FS, Directory: o.getPath(ledgerDirectory), ClusterID: o.ClusterID, NodeID: o.NodeID, Peers: o.Peers,
 		Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer, TrustedIncarnation: o.TrustedIncarnation,
-		PrepareToVote: n.prepareToVote, PrepareToReconfigure: n.prepareToReconfigure,
+		PrepareToVote: n.prepareToVote, PrepareToReconfigure: n.prepareToReconfigure, CompleteRemoval: n.completeRemoval,
 	}, &replay.Machine{})
 	if err != nil {
 		return fmt.Errorf("open the ledger: %w", err)
@@ -214,7 +214,7 @@ func (n *Node) startComponents(o Options) (err error) {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
 	n.ledger.Replica.Start()
-	n.runInBackground(n.followTaskList, n.followPeerTaskLists, n.repairAfterStart, n.repairAfterRemovals, n.upgradeFormat)
+	n.runInBackground(n.followTaskList, n.followPeerTaskLists, n.repairAfterStart, n.upgradeFormat)
 	n.runInBackground(migration.Leader{Ledger: n.ledger, OpenStore: n.openCatalog, Logger: o.Logger}.Run)
 	return nil
 }

@@ -36,6 +36,16 @@ func (n *Node) ProbeMembers(ctx context.Context, members []api.Member) {
 	probes.Wait()
 }
 
+// areVotersServing reports whether every voter passes the check of `acfl cluster status`.
+func (n *Node) areVotersServing(ctx context.Context) bool {
+	var members []api.Member
+	for _, voter := range n.ledger.GetView().Control.Voters {
+		members = append(members, api.Member{NodeID: voter})
+	}
+	n.ProbeMembers(ctx, members)
+	return !slices.ContainsFunc(members, func(member api.Member) bool { return member.UnavailableReason != "" })
+}
+
 // probeMember sets the Zone of member if it votes, and serves under this node's leader. Otherwise it fails.
 func (n *Node) probeMember(ctx context.Context, member *api.Member) error {
 	reply, err := n.transport.Call(ctx, member.NodeID, methodCheckServing, nil)
@@ -74,7 +84,7 @@ func (n *Node) handleCheckServing(ctx context.Context, _ uint64, _ []byte) ([]by
 	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout*3/4)
 	defer cancel()
 	reply := append(binary.AppendUvarint(nil, n.ledger.Replica.GetHealth().LeaderID), n.options.Zone...)
-	return reply, cmp.Or(n.checkPayloadStores(ctx), n.checkRepaired(ctx), n.checkMargins(ctx))
+	return reply, cmp.Or(n.checkPayloadStores(ctx), n.checkRepaired(ctx), n.checkPendingRepairs(ctx), n.checkMargins(ctx))
 }
 
 // checkPayloadStores fails while this node refuses a task's fragments, because stopping another node can then stop that task's uploads.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -40,25 +41,50 @@ func (n *Node) repairAfterStart(ctx context.Context) {
 	}
 }
 
-// repairAfterRemovals restores the redundancy of the blobs after the voters have become fewer, once this node leads.
-// Only the removal of a lost node leaves work.
-func (n *Node) repairAfterRemovals(ctx context.Context) {
-	for voterCount := 0; ; {
-		view, err := n.ledger.WaitForView(ctx, func(view *ledger.View) bool { return len(view.Control.Voters) != voterCount })
+func hasPendingRepair(view *ledger.View) bool { return view.Control.PendingRepair != nil }
+
+// repairAfterVoterChanges carries out each pending repair of the ledger while this node leads, until ctx ends.
+func (t *runningTask) repairAfterVoterChanges(ctx context.Context, logger *slog.Logger) {
+	for retryDelay := time.Duration(0); syncutil.Sleep(ctx, retryDelay); {
+		if _, err := t.ledger.WaitForView(ctx, hasPendingRepair); err != nil {
+			return
+		}
+		leadership, err := t.ledger.Replica.WaitForLeadership(ctx)
 		if err != nil {
 			return
 		}
-		if len(view.Control.Voters) < voterCount {
-			// It fails only once ctx has ended, which ends the loop.
-			_ = syncutil.RepeatUntilSuccess(ctx, stallPollInterval, func() error {
-				if _, err := n.ledger.Replica.WaitForLeadership(ctx); err != nil {
-					return err
-				}
-				return n.ensureBlobMargin(ctx)
-			})
+		attemptContext, cancel := context.WithCancel(ctx)
+		stop := context.AfterFunc(leadership, cancel)
+		if err = t.completeRepair(attemptContext); err == nil {
+			retryDelay = 0
+		} else if retryDelay < stallPollInterval {
+			retryDelay = min(max(2*retryDelay, catchUpPollInterval), stallPollInterval)
+			if retryDelay == stallPollInterval && attemptContext.Err() == nil {
+				logger.Warn("cannot complete the repair after a change of the voters yet", "error", err)
+			}
 		}
-		voterCount = len(view.Control.Voters)
+		stop()
+		cancel()
 	}
+}
+
+// completeRepair clears the pending repair once every chunk survives the loss of a minority, and the earlier updates are published.
+func (t *runningTask) completeRepair(ctx context.Context) error {
+	view, err := t.ledger.ReadView(ctx)
+	if err != nil || !hasPendingRepair(view) {
+		return err
+	}
+	if err := t.catalog.EnsureLiveBlobs(ctx, blob.GoalMinority); err != nil {
+		return err
+	}
+	generation, lastEpoch := view.Control.Generation, view.Control.PendingRepair.LastEpoch
+	if _, err := t.ledger.WaitForView(ctx, func(view *ledger.View) bool {
+		return view.GetAppliedEpoch() >= lastEpoch || view.Control.Generation != generation
+	}); err != nil {
+		return err
+	}
+	_, err = t.ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_CompleteRepair{CompleteRepair: generation}})
+	return err
 }
 
 // replaceLostPayloads is publishEarlierPayloads.
@@ -105,6 +131,17 @@ func (n *Node) checkRepaired(ctx context.Context) error {
 	case <-ctx.Done():
 		return errors.New("it has restarted, and the earlier updates are not published or its blobs not restored yet")
 	}
+}
+
+// checkPendingRepairs waits, until ctx ends, for the repairs after a change of the voters.
+func (n *Node) checkPendingRepairs(ctx context.Context) error {
+	return runOnTasks(ctx, n.listOpenTasks(), func(t *runningTask, ctx context.Context) error {
+		if _, err := t.ledger.WaitForView(ctx, func(view *ledger.View) bool { return !hasPendingRepair(view) }); err != nil {
+			return fmt.Errorf("the voters have changed, and the redundancy of the earlier data is not restored yet; "+
+				"%d updates remain to be published", t.ledger.GetView().CountFlushedUpdates())
+		}
+		return nil
+	})
 }
 
 // checkMargins waits, until ctx ends, for the payload fragments that this node has yet to deliver as their ingress.

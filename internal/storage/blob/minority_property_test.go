@@ -199,6 +199,50 @@ func (s *schedule) changeVoters() {
 	s.view.Voters, s.view.Generation = voters, s.view.Generation+1
 }
 
+// removeLostVoters removes the stopped voters without a preparation, and repairs from one of the others.
+func (s *schedule) removeLostVoters() {
+	running := s.listRunning()
+	if len(s.unrepaired) > 0 || len(running) < 3 {
+		return
+	}
+	s.StartNodes(s.stopped...)
+	s.connectGeneration(s.stopped...)
+	s.mutex.Lock()
+	s.view.Voters, s.view.Generation, s.stopped = running, s.view.Generation+1, nil
+	s.mutex.Unlock()
+	require.NoError(s.t, s.Nodes[s.selectNode(running)].Store.EnsureChunks(s.t.Context(), s.view, s.listDigests(), GoalMinority))
+}
+
+func TestAnyMinorityCanBeLostAfterRepairForFewerVoters(t *testing.T) {
+	for seed := range uint64(*minorityScheduleCount) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			runWithCluster(t, 10, func(t *testing.T, c testCluster) {
+				s := newSchedule(c, seed, 10-int(seed%6))
+				for range 4 {
+					for _, step := range []func(){s.stopNodes, func() { s.writeChunk(s.view.Voters) }, s.startNodes, s.stopNodes} {
+						step()
+					}
+					s.removeLostVoters()
+					require.NoError(t, s.checkMinorityLosses())
+					s.replaceDisk()
+					s.repairDisk()
+					s.maintainChunks()
+					require.NoError(t, s.checkMinorityLosses())
+				}
+			})
+		})
+	}
+}
+
+func TestRepairForMinorityFailsWhileVoterIsAbsent(t *testing.T) {
+	runWithCluster(t, 6, func(t *testing.T, c testCluster) {
+		s := newSchedule(c, 0, 6)
+		s.writeChunk(s.view.Voters)
+		s.CrashNodes(6)
+		require.ErrorIs(t, s.Nodes[1].Store.EnsureChunks(t.Context(), s.view, s.listDigests(), GoalMinority), errAbsentVoter)
+	})
+}
+
 func TestAnyMinorityCanBeLostAtAnyTime(t *testing.T) {
 	for seed := range uint64(*minorityScheduleCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

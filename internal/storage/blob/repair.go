@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +16,7 @@ import (
 	"github.com/acfl/acfl/internal/storage/segment"
 )
 
-// Goal selects what EnsureChunks stores. A copy meets every goal but GoalLargestCode.
+// Goal selects what EnsureChunks stores. A copy meets every goal but GoalLargestCode and GoalMinority.
 type Goal int
 
 const (
@@ -28,6 +29,9 @@ const (
 	GoalMargin
 	// GoalLargestCode is GoalOwnShare, and gives every voter its shard of the code of CountDataShards while all can store it.
 	GoalLargestCode
+	// GoalMinority concerns all voters, not only this node: the chunk survives the loss of any minority of them.
+	// While some do not answer, the others get what survives the rest of a minority, and the repair then fails.
+	GoalMinority
 )
 
 // A repair is one call of EnsureChunks.
@@ -45,16 +49,26 @@ type repair struct {
 	mutex sync.Mutex
 	// For the rest of the repair, silent voters are not asked, and refusing ones are sent nothing.
 	silent, refusing []uint64
+	// hasAbsentVoter is set once an inventory has lacked a voter.
+	hasAbsentVoter atomic.Bool
 }
 
 // EnsureChunks returns nil once what this node has synced of each of digests meets goal. It reads only the chunks of which it has
 // too little, or only corrupt records. A chunk that cannot be found does not prevent the repair of the rest.
 // A node that is no voter has no share, so it stores only for GoalCopy.
 func (s *Store) EnsureChunks(ctx context.Context, view View, digests []Digest, goal Goal) error {
-	if goal != GoalCopy && !slices.Contains(view.Voters, s.nodeID) {
+	if goal != GoalCopy && goal != GoalMinority && !slices.Contains(view.Voters, s.nodeID) {
 		return nil
 	}
 	r := &repair{Store: s, view: view, goal: goal}
+	err := r.repairChunks(ctx, digests)
+	if err == nil && goal == GoalMinority && r.hasAbsentVoter.Load() {
+		return errAbsentVoter
+	}
+	return err
+}
+
+func (r *repair) repairChunks(ctx context.Context, digests []Digest) error {
 	digests, err := r.selectDeficient(ctx, digests)
 	if err != nil || len(digests) == 0 {
 		return err
@@ -77,7 +91,7 @@ func (r *repair) selectDeficient(ctx context.Context, digests []Digest) (deficie
 		meetsGoal := func(key segment.Key) bool {
 			k, index := parseRecordKey(d, key)
 			if r.goal != GoalLargestCode {
-				return k == 1
+				return k == 1 && r.goal != GoalMinority
 			}
 			// GoalOwnShare has covered what the node lost before its start.
 			return isDegraded || k == CountDataShards(len(r.view.Voters)) && (k == 1 || index == ownIndex)
@@ -111,6 +125,9 @@ func (r *repair) fetchHolders(ctx context.Context, digests []Digest) (inventory,
 			r.addNode(&r.silent, node)
 		}
 	}
+	if len(listed.nodes) < len(r.view.Voters) {
+		r.hasAbsentVoter.Store(true)
+	}
 	if !slices.Contains(listed.nodes, r.nodeID) || len(listed.nodes) <= len(r.view.Voters)/2 {
 		return listed, fmt.Errorf("only the voters %v of %v list their blobs: %v", listed.nodes, r.view.Voters, listed.failures)
 	}
@@ -131,6 +148,9 @@ func (r *repair) addNode(nodes *[]uint64, node uint64) {
 
 // selectCodes returns the codes whose missing shards are to be stored next, or nil once the goal is met.
 func (r *repair) selectCodes(listed inventory, h holders) []int {
+	if r.goal == GoalMinority {
+		return r.selectMinorityCodes(listed, h)
+	}
 	isHeld := func(k int) bool { return slices.Contains(h.byCode[k], r.nodeID) }
 	writable := r.excludeNodes(listed.writable, &r.refusing)
 	countPossibleHolders := func(k int) int { return len(h.byCode[k]) + len(h.selectLacking(k, writable)) }
@@ -222,8 +242,11 @@ func (r *repair) repairChunk(ctx context.Context, d Digest) error {
 	for ; len(codes) > 0; codes = r.selectCodes(listed, h) {
 		// A copy meets the goal without other nodes.
 		k, receivers := codes[0], []uint64{r.nodeID}
-		if k > 1 {
+		if k > 1 || r.goal == GoalMinority {
 			receivers = h.selectLacking(k, r.excludeNodes(listed.writable, &r.refusing))
+		}
+		if len(receivers) == 0 {
+			return fmt.Errorf("only the voters %v of %v can store chunk %s", h.byCode[k], r.view.Voters, d)
 		}
 		stored, err := r.sendShards(ctx, Chunk{d, data}, k, receivers, listed.shardIndexes)
 		if err != nil {
@@ -232,8 +255,8 @@ func (r *repair) repairChunk(ctx context.Context, d Digest) error {
 		h.byCode[k], receiverCount = append(h.byCode[k], stored...), max(receiverCount, len(stored))
 	}
 	duration := computeTransferDuration(len(data), len(r.view.Voters)-len(listed.failures))
-	// An operator waits for GoalMargin.
-	if listed.isHeavilyLoaded && r.goal != GoalMargin {
+	// An operator waits for these goals.
+	if listed.isHeavilyLoaded && r.goal != GoalMargin && r.goal != GoalMinority {
 		duration *= loadedRateDivisor
 	}
 	r.pacer.waitForTransfer(ctx, time.Duration(receiverCount)*min(duration, r.maxChunkDuration))

@@ -191,7 +191,13 @@ func (s *Store) handleStore(ctx context.Context, _ uint64, request []byte) ([]by
 			s.AddToCache(record.Key[:], bytes.Clone(record.Body))
 		}
 	}
-	return nil, s.records.Put(ctx, records...)
+	if err := s.records.Put(ctx, records...); err != nil {
+		return nil, err
+	}
+	if reason == purposeRepair {
+		s.repairedBytes.Add(int64(len(request)))
+	}
+	return nil, nil
 }
 
 // A transfer sends the records of one round of Write.

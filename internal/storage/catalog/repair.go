@@ -37,9 +37,12 @@ func (s *Store) scanPeriodically(ctx context.Context, scan func(view *ledger.Vie
 	}
 }
 
+// CountRepairedBytes is blob.Store.CountRepairedBytes.
+func (s *Store) CountRepairedBytes() int64 { return s.blobs.CountRepairedBytes() }
+
 // EnsureLiveBlobs returns once each chunk of the current catalog is dropped by a later one, or on this node's disk: whole if every node
 // reads it, and otherwise as goal requires. It does not wait for the chunks of later catalogs, which epochs can write
-// faster than this node fetches them.
+// faster than this node fetches them. blob.GoalMinority applies to every chunk.
 func (s *Store) EnsureLiveBlobs(ctx context.Context, goal blob.Goal) error {
 	view, err := s.ledger.ReadView(ctx)
 	if err != nil {
@@ -51,6 +54,9 @@ func (s *Store) EnsureLiveBlobs(ctx context.Context, goal blob.Goal) error {
 			return nil, err
 		}
 		return ListDigests(latest), nil
+	}
+	if goal == blob.GoalMinority {
+		return s.blobs.EnsureLive(ctx, newBlobView(view), ListDigests(view), goal, listLive)
 	}
 	digests := listDigests(view)
 	if err := s.blobs.EnsureLive(ctx, newBlobView(view), digests.listDispersed(), goal, listLive); err != nil {

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// runWithLongFlush has four nodes with so many held groups and such slow epochs that a flush takes over two minutes.
+func runWithLongFlush(t *testing.T, test func(c *testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4)
+		var isSlow atomic.Bool
+		c.configureNodes(func(options *Options) {
+			options.StepBytes, options.Grouping.InitialSeeds = 1<<30, 128
+			options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isSlow.Load() && operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, blobDirectory) {
+					time.Sleep(4 * time.Second)
+				}
+				return nil
+			}))
+		})
+		c.formatNodes()
+		c.startNodes()
+		c.createTask("w")
+		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
+		for community := range 2 * testSignatureSize {
+			request := c.prepareUpload(1, community, 0)
+			request.Sequence = uint64(1 + community)
+			c.sendUpload(1, request)
+		}
+		isSlow.Store(true)
+		defer isSlow.Store(false)
+		test(c)
+	})
+}
+
+func TestOperatorWaitsWhileEpochsArePublished(t *testing.T) {
+	for name, command := range map[string]func(c *testCluster) error{
+		"flush": func(c *testCluster) error {
+			_, err := c.getCoordinator(1).Flush(c.ctx, api.FlushRequest{})
+			return err
+		},
+		"removal": func(c *testCluster) error { return c.getCoordinator(1).RemoveMember(c.ctx, 4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithLongFlush(t, func(c *testCluster) {
+				progress := make(chan string, 1)
+				time.AfterFunc(time.Minute, func() { progress <- c.getCoordinator(1).GetStatus().Progress })
+				startTime := time.Now()
+				require.NoError(c, command(c))
+				require.True(c, time.Since(startTime) > 2*time.Minute, "the command took only %v", time.Since(startTime))
+				require.True(c, c.nodes[1].ledger.GetView().CountUnpublishedUpdates() == 0, "updates remain unpublished")
+				require.True(c, strings.Contains(<-progress, "updates left to flush"), "the status showed no progress")
+			})
+		})
+	}
+}
+
+func TestFlushEndsWithoutProgress(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.stallByLostBuffer()
+		_, err := c.getCoordinator(1).Flush(c.ctx, api.FlushRequest{})
+		require.ErrorContains(c, err, "no progress for 2m0s")
+	})
+}
+
+func TestFlushFailsIfRestoreDropsItsUpdates(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		backup := c.writeBackupBytes()
+		c.stallByLostBuffer()
+		result := make(chan error)
+		go func() {
+			_, err := c.getCoordinator(2).Flush(c.ctx, api.FlushRequest{})
+			result <- err
+		}()
+		time.Sleep(time.Second)
+		require.Value(c.tryReplace(backup, nil))
+		c.expectCode(<-result, api.CodeOperationRejected)
+	})
+}
