@@ -1,0 +1,18 @@
+# A former leader that nobody could elect blocked the election
+
+**Found** in the review of the known limits of 0.4.0 (K9). The triage (a model) showed that it also affects 4, 6 and 12 voters, and wrote the prototype.
+
+**Symptom.** A former leader with an uncommitted entry answered a restarted node's polls, but reached no majority. The restarted node refused
+its vote to everybody else, for ever and without an alarm. With the former leader dead, the same nodes elected at once.
+
+**Cause.** The floor below which a restarted node supports no log was the maximum of all answers.
+
+**Fix.** After two grace periods the floor is the lowest position whose answers still intersect every majority. That is the floor of an
+execution in which the other answers were lost, which `models/recovery` covers; the model now also takes this step.
+
+**Cost.** After 10 s without a leader the floor no longer covers two older images at once, which were not tolerated before either.
+
+**What remains.** With a bare odd majority, such as 3 of 5, the other answers do not intersect every majority. That is the limit of every
+restart in such a cluster. The node now raises an alarm that names `--trust-disk`, and that flag ends the wait.
+
+**Tests.** `TestUncommittedEntryOfPartitionedLeaderDoesNotBlockElection` and `TestTrustedDiskEndsWaitForUncommittedEntryOfPartitionedLeader`. Both failed without the fix.
