@@ -164,6 +164,8 @@ func (d *driver) handleFailure(ctx context.Context, number uint64, attempts *att
 	// of their steps, so no other failure calls for one. If the proposal fails, the next failed attempt repeats it.
 	if d.Capacity.LacksBlobStores() {
 		restart := &ledgerpb.RestartEpoch{Stamp: d.Ledger.GetView().GetNextStamp()}
-		_, _ = d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_RestartEpoch{RestartEpoch: restart}})
+		if _, err := d.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_RestartEpoch{RestartEpoch: restart}}); err == nil {
+			attempts.spaceRestartCount++
+		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 const replacementID, replacedVersion = 7, 1000
@@ -62,15 +61,13 @@ func TestReplacementIsRejectedUnlessItAccountsForEveryErasure(t *testing.T) {
 	h.expectApplied(replacement)
 }
 
-// The leader takes a RestartCount above 1 for a lack of disk space, and then only buffers the epoch's updates.
-func TestAbandonedRestoresDoNotCountAsLackOfSpace(t *testing.T) {
+// Abandoning a replacement also settles the stamp of the sealed epoch, whose blobs may then be collected.
+func TestAbandonedReplacementFencesEarlierPublish(t *testing.T) {
 	h := newHarness(t)
 	h.expectApplied(h.buildSeal())
-	for id := range uint32(2) {
-		retention := &ledgerpb.Retention{Id: id + 1, Replacement: true}
-		h.expectApplied(&ledgerpb.Command{Kind: &ledgerpb.Command_AddRetention{AddRetention: retention}})
-		h.expectApplied(buildDeleteRetention(retention.Id))
-	}
-	restartCount := h.GetView().Control.Sealed.RestartCount
-	require.True(xfail.Mark(t), restartCount <= 1, "RestartCount is %d, expected at most 1", restartCount)
+	stamp, publish := h.GetView().GetNextStamp(), h.buildPublish()
+	h.beginReplacement()
+	h.expectApplied(buildDeleteRetention(replacementID))
+	require.True(t, h.GetView().GetSettledStamp() >= stamp, "stamp %d is not settled", stamp)
+	h.expectRejected(wrapPublish(publish))
 }

@@ -2103,7 +2103,7 @@ type Seal struct {
 	Backup bool `protobuf:"varint,4,opt,name=backup,proto3" json:"backup,omitempty"`
 	// The outcome of one pending Advance, in any task. Unless it has a rejection, elapsed_milliseconds includes that.
 	Advance *Outcome `protobuf:"bytes,5,opt,name=advance,proto3" json:"advance,omitempty"`
-	// Set by the ledger: the number of RestartEpoch commands.
+	// Set by the ledger: how often a RestartEpoch or an abandoned replacement has turned the epoch's blobs into garbage.
 	RestartCount uint64 `protobuf:"varint,6,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
 	// The live groups whose updates stay unsealed, in increasing order. The ledger removes those that cannot be held. See hold.go.
 	HeldGroups    []uint64 `protobuf:"varint,7,rep,packed,name=held_groups,json=heldGroups,proto3" json:"held_groups,omitempty"`
