@@ -184,6 +184,9 @@ func (s *Store) GetNodeID() uint64 { return s.nodeID }
 // CheckWritable returns an error while the disk is nearly full or writes fail.
 func (s *Store) CheckWritable() error { return s.records.CheckWritable() }
 
+// CheckSmallestPut returns an error while this node can store no fragment, whatever its size.
+func (s *Store) CheckSmallestPut() error { return s.records.CheckSmallestPut() }
+
 // GetSpace returns the recent use of the disk.
 func (s *Store) GetSpace() segment.Space { return s.records.GetSpace() }
 
@@ -194,7 +197,7 @@ func (s *Store) GetSyncDuration() time.Duration { return s.records.GetSyncDurati
 func (s *Store) handleStore(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
 	defer bufferpool.Put(request)
 	fragments, err := erasure.ParseFragments(request)
-	if err := cmp.Or(err, s.CheckWritable()); err != nil {
+	if err := cmp.Or(err, s.CheckSmallestPut()); err != nil {
 		return nil, err
 	}
 	before, keys := s.getFence(), make([]Key, len(fragments))

@@ -1,9 +1,11 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/base/vfsutil"
@@ -13,6 +15,8 @@ const (
 	// unknownAvailableBytes stands for a file system that does not report its usage. Only a failed write then shows that it is full.
 	unknownAvailableBytes = math.MaxInt64 / 2
 	recordHistoryLength   = 16
+	// refusalLifetime outlasts the delay between two attempts of an upload or an epoch.
+	refusalLifetime = 30 * time.Second
 )
 
 // ErrNoSpace is wrapped by the error of a put that would take reserved space. Nothing of it was written.
@@ -46,14 +50,19 @@ func (s *Store) GetSpace() Space {
 	return space
 }
 
-// CheckWritable returns an error while writes fail, or the last put that was refused still does not fit. It does no I/O.
+// CheckWritable returns an error while writes fail, or a recently refused put still does not fit. It does no I/O.
+// It describes the store's health, and must not decide another put, which may be smaller.
 func (s *Store) CheckWritable() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.writeError != nil {
-		return s.writeError
-	}
-	return s.checkSpace(s.refusedBytes, 1)
+	return cmp.Or(s.writeError, s.checkSpace(s.refusedBytes, 1))
+}
+
+// CheckSmallestPut returns an error while no put can succeed, whatever its size. It does no I/O.
+func (s *Store) CheckSmallestPut() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return cmp.Or(s.writeError, s.checkSpace(headerBytes, 1))
 }
 
 // isShortOfSpace also reports true once garbage takes more than half of the space that is left for new records.
@@ -85,7 +94,7 @@ func (s *Store) refreshAvailableBytes() {
 	} else if err != nil || usage.TotalBytes == 0 {
 		s.availableBytes = unknownAvailableBytes
 	}
-	if s.checkSpace(s.refusedBytes, 1) == nil {
+	if s.checkSpace(s.refusedBytes, 1) == nil || time.Since(s.refusalTime) > refusalLifetime {
 		s.refusedBytes = 0
 	}
 }
@@ -101,7 +110,7 @@ func (s *Store) admitRequests(batch []*writeRequest) (admitted []*writeRequest) 
 	for _, request := range batch {
 		if len(request.records) > 0 {
 			if err := s.checkSpace(admittedBytes+request.size, admittedCount+len(request.records)); err != nil {
-				s.refusedBytes = request.size
+				s.refusedBytes, s.refusalTime = request.size, time.Now()
 				syncutil.Notify(s.hasReclaimable)
 				request.done <- err
 				continue

@@ -154,8 +154,9 @@ type Store struct {
 	queue    []*writeRequest
 	// writeError is the result of the latest batch.
 	writeError error
-	// refusedBytes is the size of the last put that was refused for lack of space, until it would fit.
+	// refusedBytes is the size of the last put that was refused for lack of space, at refusalTime, until it would fit or expires.
 	availableBytes, totalBytes, refusedBytes int64
+	refusalTime                              time.Time
 	meanRecordBytes, observedRecordCount     float64
 	// syncDuration is the mean duration of about the last syncHistoryLength batches.
 	syncDuration time.Duration
