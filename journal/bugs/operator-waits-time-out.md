@@ -1,0 +1,29 @@
+# Removals and flushes timed out on a healthy cluster
+
+**Found** by the independent testers `storage` and `history` (models), on processes of 0.4.0 with 240 and 280 large groups (R2.2).
+The tester `review` (a model) derived the false success below from the code.
+
+**Symptom.** `member remove` failed after 2 minutes, and each repetition started again. `epoch flush` failed after 1 minute.
+
+**Cause.** The timeouts dated from when a flush was one epoch. With held updates it takes dozens, and a removal needed up to four flushes,
+each with a new target. The Go client gave a flush only its ordinary timeout of one attempt.
+
+**Invariant.** An operator's wait ends for lack of progress, and a repetition continues it.
+
+**Fix.**
+
+- A flush, an erasure and an operation end after 2 minutes without a published epoch.
+- A change of the members ends after 2 minutes in which no flushed update is published and no blob is repaired. Epochs alone are no progress there,
+  since they continue while a repair fails. The status has that description, and the CLI prints it.
+- A removal has one flush, after the change, whose last epoch is in the ledger. The flush before it is skipped if every voter passes the status check:
+  each payload then survives the loss of one voter, and the flush would only replace them by later ones.
+- A node with a new disk needs one flush instead of two.
+- A flush that a `restore --replace` has overtaken is refused. It reported success for the dropped updates.
+
+**A wrong guess.** Dropping the first flush always. With a voter down, a payload can have its last spare fragment on the node that is removed.
+
+**Rejected.** Progress as HTTP 102 replies, which would also keep a load balancer from closing the connection. Some clients and proxies take them for the final reply.
+
+**What remains.** The Go client still gives up after 15 minutes without a reply. A restarted node is `repairing` for a whole flush, and the manual now says so.
+
+**Tests.** `TestOperatorWaitsWhileEpochsArePublished` and `TestFlushFailsIfRestoreDropsItsUpdates` failed without the fix. `TestFlushEndsWithoutProgress` guards the timeout.

@@ -1,0 +1,30 @@
+# Changing ledger rules in a rolling upgrade
+
+## Problem
+
+Several fixes after 0.4.0 change what the ledger writes. A replica can apply a command long after its peers, with another release,
+and the state hashes must still agree. 0.4.0 had solved that by stopping the cluster ([one-stored-format.md](one-stored-format.md)).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Stop the cluster, with a second frozen state machine | Rejected: 1,400 copied lines and an outage, for a few added fields. No record needs a conversion |
+| Stop the cluster, and choose the rules by each command's version | Rejected: it has the same branches as the choice below, and the outage too |
+| A flag in each changed command | Rejected: each proposer would have to learn what all replicas know, and a change of the voters is no command |
+| Raise the format once a majority is upgraded | Rejected: the remaining nodes would stop in the middle of the rolling restart |
+| One stored version, which the leader raises once every member confirms it | Chosen |
+
+## The rule
+
+- A command carries the version that its proposer saw. The first one with version 6 raises the stored version of every task.
+  0.4.0 already stops at such a command, and refuses such a store or backup.
+- A changed rule applies only if `View.HasFormat6`, and format 5 keeps writing the same bytes. A proposer uses a new command or field only then.
+- Bytes that are opaque to the ledger get fields without a switch. Their absence must be valid at any time, since an owner with 0.4.0 drops them.
+- A cluster that has applied no command starts with format 6, so a new cluster does not depend on all of its founders being up.
+  A replica with an empty state first makes a linearizable read: with a new disk it would otherwise raise the format of a mixed cluster.
+
+## Costs
+
+- While a member is down or runs 0.4.0, the cluster keeps the rules of format 5, with their bugs.
+- In a cluster without any task, the first request to an upgraded node stops the nodes that still run 0.4.0.
