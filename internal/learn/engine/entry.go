@@ -53,7 +53,6 @@ func (p publisher) publishModel(ctx context.Context, group *Group, model Vector,
 // computeCoverage returns the zero coverage in a private task, whose groups always offer their heads. It also does for a centroid
 // that is still random, and for a personal one, since an erasure would not find the copy.
 func (p publisher) computeCoverage(ctx context.Context, model Vector) (registry.Coverage, error) {
-	state := p.seed.GetState()
 	if p.state.Privacy != nil || !p.seed.HasSharedCentroid() {
 		return registry.Coverage{}, nil
 	}
@@ -65,8 +64,13 @@ func (p publisher) computeCoverage(ctx context.Context, model Vector) (registry.
 		}
 		descent = sketchDescent(values)
 	}
-	centroid := registry.Centroid{Values: p.seed.GetCentroid(), Noise: state.CentroidNoise, SquaredRadius: state.SquaredRadius.GetValue()}
-	return registry.NewCoverage(centroid, descent), nil
+	return newCoverage(p.seed, descent), nil
+}
+
+func newCoverage(seed *grouping.Seed, descent []float32) registry.Coverage {
+	state := seed.GetState()
+	centroid := registry.Centroid{Values: seed.GetCentroid(), Noise: state.CentroidNoise, SquaredRadius: state.SquaredRadius.GetValue()}
+	return registry.NewCoverage(centroid, descent)
 }
 
 // setHead points the group to entry from version on.

@@ -23,6 +23,8 @@ type Unit string
 const (
 	// UnitEntry is a model that clients can get. It is withdrawn, and a group that served it returns to an earlier one.
 	UnitEntry Unit = "entry"
+	// UnitCoverage is computed again from the centroid of the group that published its entry. Without one, the entry is lost.
+	UnitCoverage Unit = "coverage"
 	// UnitCheckpoint is dropped.
 	UnitCheckpoint Unit = "checkpoint"
 	// UnitCandidate restarts from the served model.
@@ -43,13 +45,14 @@ type Recovery struct {
 	// RemovedUpdateCount counts the updates of the buffer, and DroppedUpdateCount those that only the candidate held.
 	RemovedUpdateCount uint64 `json:"removed_update_count,omitempty"`
 	DroppedUpdateCount uint64 `json:"dropped_update_count,omitempty"`
-	// RestoredEntry is the new head, if the former one was lost. No count has the updates that were served after it.
-	RestoredEntry string `json:"restored_entry,omitempty"`
+	// RestoredEntry is the new head, if the former one was lost. WithdrawnMass is the weight of the updates that were served after it.
+	RestoredEntry string  `json:"restored_entry,omitempty"`
+	WithdrawnMass float64 `json:"withdrawn_mass,omitempty"`
 }
 
 // NewEvent returns the event of the recovery of group.
 func (r Recovery) NewEvent(group uint64, byOperator bool) Event {
-	evidence, _ := json.Marshal(r) // Strings and integers always encode.
+	evidence, _ := json.Marshal(r) // Strings and finite numbers always encode.
 	return Event{Type: api.EventDiscard, ByOperator: byOperator, Group: group, Evidence: evidence}
 }
 
@@ -123,7 +126,10 @@ func (s *State) RecoverUnits(isLost func(Vector) bool) (*State, map[uint64]Recov
 }
 
 func (s *State) recoverGroup(seed *grouping.Seed, group *Group, isLost func(Vector) bool) (recovery Recovery) {
-	former, state := s.Groups[seed.ID], seed.GetState()
+	if s.rebuildCoverages(group, isLost) {
+		recovery.Units = append(recovery.Units, UnitCoverage)
+	}
+	former, state := group.clone(), seed.GetState()
 	for _, unit := range []Unit{UnitEntry, UnitCandidate, UnitBuffer, UnitWorkingModel, UnitLearner} {
 		if slices.ContainsFunc(former.ListVectors(unit), isLost) {
 			recovery.Units = append(recovery.Units, unit)
@@ -132,7 +138,11 @@ func (s *State) recoverGroup(seed *grouping.Seed, group *Group, isLost func(Vect
 	hasLost := func(unit Unit) bool { return slices.Contains(recovery.Units, unit) }
 	isHeadLost := s.withdrawLostEntries(seed, group, isLost)
 	if isHeadLost {
-		recovery.RestoredEntry = group.Head.ID.String()
+		recovery.RestoredEntry, recovery.WithdrawnMass = group.Head.ID.String(), former.Head.Mass
+		// The mass of an entry is that of the group which published it.
+		if group.Head.ID.Group == former.Head.ID.Group {
+			recovery.WithdrawnMass = max(0, former.Head.Mass-group.Head.Mass)
+		}
 	}
 	group.Checkpoints = slices.DeleteFunc(group.Checkpoints, func(checkpoint *Checkpoint) bool {
 		return slices.ContainsFunc(checkpoint.listVectors(), isLost)
@@ -160,6 +170,36 @@ func (s *State) recoverGroup(seed *grouping.Seed, group *Group, isLost func(Vect
 		group.Vectors[ReleasedSum] = group.Vectors[CandidateModel]
 	}
 	return recovery
+}
+
+// rebuildCoverages replaces the entries of group that have lost only their coverage, and reports whether there are any.
+// The result depends only on the entry and on s, so all copies of an entry stay equal.
+func (s *State) rebuildCoverages(group *Group, isLost func(Vector) bool) (isChanged bool) {
+	rebuild := func(entry *registry.Entry) *registry.Entry {
+		publisher := s.Pool.GetSeed(entry.ID.Group)
+		if !isLost(entry.Coverage.Region) || isLost(entry.Model) || publisher == nil || !publisher.HasSharedCentroid() {
+			return entry
+		}
+		rebuilt := *entry
+		if rebuilt.Coverage = newCoverage(publisher, nil); rebuilt.Coverage.Region == nil {
+			return entry
+		}
+		isChanged = true
+		return &rebuilt
+	}
+	group.Head = rebuild(group.Head)
+	for index, entry := range group.FormerEntries {
+		group.FormerEntries[index] = rebuild(entry)
+	}
+	for index, checkpoint := range group.Checkpoints {
+		copied := *checkpoint
+		if copied.Fold != nil {
+			copied.Fold = new(*copied.Fold)
+			copied.Fold.Entry = rebuild(copied.Fold.Entry)
+		}
+		copied.Entry, group.Checkpoints[index] = rebuild(copied.Entry), &copied
+	}
+	return isChanged
 }
 
 // withdrawLostEntries offers only entries that were offered before, so a surviving candidate still has to pass the release check.

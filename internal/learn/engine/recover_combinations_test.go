@@ -141,7 +141,9 @@ func (c *testTask) selectExpectedServedModel(id uint64, isLost func(Vector) bool
 	}
 	for _, entry := range entries {
 		isInRange := newest.ID.Compare(entry.ID) < 0 && entry.ID.Compare(group.Head.ID) <= 0
-		if isInRange && !isLost(entry.Model) && !isLost(entry.Coverage.Region) {
+		publisher := c.Pool.GetSeed(entry.ID.Group)
+		hasCoverage := !isLost(entry.Coverage.Region) || publisher != nil && publisher.HasSharedCentroid()
+		if isInRange && !isLost(entry.Model) && hasCoverage {
 			newest = entry
 		}
 	}
@@ -184,7 +186,21 @@ func TestDiscardOfLostCoverageKeepsChildUncovered(t *testing.T) {
 	c.expectModelOf(c.addCommunity(child, 0, nil, -10, 0), 0)
 }
 
-// The entry is withdrawn with its coverage, and the child's next release replaces it.
+func TestGroupKeepsItsHeadAfterLossOfCoverage(t *testing.T) {
+	c := newTrainedGroups(t, []float32{10, 0})
+	head := c.Groups[1].Head.ID
+	c.runDiscardEpoch(nil, c.loseVectors(1, headRegion))
+	actual := c.checkIn(c.communities[0]).Offer.ID
+	require.True(t, actual == head, "the group's clients get entry %v, expected %v", actual, head)
+}
+
+func TestRecoveryStatesMassOfLostHead(t *testing.T) {
+	c := newTrainedGroups(t, []float32{10, 0})
+	next, recoveries := c.RecoverUnits(c.loseVectors(1, headModel))
+	expected := c.Groups[1].Head.Mass - next.Groups[1].Head.Mass
+	require.True(t, expected > 0 && recoveries[1].WithdrawnMass == expected, "the recovery is %+v, expected a mass of %g", recoveries[1], expected)
+}
+
 func TestChildReturnsToOwnModelAfterLossOfCoverage(t *testing.T) {
 	c := newTrainedGroups(t, []float32{10, 0})
 	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, []float32{-10, 0})[0].Child
