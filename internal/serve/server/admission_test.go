@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -86,6 +87,21 @@ func TestTransferTimeoutDoesNotLimitTheCoordinator(t *testing.T) {
 		time.Sleep(1500 * time.Millisecond)
 		return api.Receipt{}, nil
 	}}, setShortTimeout, func(f *fixture) { f.requireReceipt(f.sendRequest(uploadTarget, newUpdateBody())) })
+}
+
+type slowFlushCoordinator struct{ fakeCoordinator }
+
+func (*slowFlushCoordinator) Flush(ctx context.Context, _ api.FlushRequest) (api.FlushReply, error) {
+	time.Sleep(1500 * time.Millisecond)
+	return api.FlushReply{}, ctx.Err()
+}
+
+func TestTransferTimeoutDoesNotEndRequestWithoutBody(t *testing.T) {
+	t.Parallel()
+	runOverEachProtocol(t, &slowFlushCoordinator{}, setShortTimeout, func(f *fixture) {
+		r := f.sendRequest("POST /v1/flush", nil)
+		require.True(f.T, r.getCode() == "", "the flush failed: %s", r.body)
+	})
 }
 
 func TestRefusalReachesAClientThatReadsAfterWriting(t *testing.T) {

@@ -87,7 +87,11 @@ func (s *Server) handleOperatorBody(e *exchange, maxBytes int64, handle func(bod
 // copyContent copies the request's content, which may have maxBytes, to output.
 func (e *exchange) copyContent(output io.Writer, maxBytes int64) error {
 	length := e.request.ContentLength
-	if length < 0 {
+	if length == 0 {
+		// Without a body, net/http already reads the connection to notice its end. A deadline would cancel the request.
+		e.body = bodyComplete
+		return nil
+	} else if length < 0 {
 		length = maxBytes
 	}
 	if err := e.controller.SetReadDeadline(e.computeDeadline(length)); err != nil {
