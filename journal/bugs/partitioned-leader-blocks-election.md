@@ -10,6 +10,10 @@ its vote to everybody else, for ever and without an alarm. With the former leade
 **Fix.** After two grace periods the floor is the lowest position whose answers still intersect every majority. That is the floor of an
 execution in which the other answers were lost, which `models/recovery` covers; the model now also takes this step.
 
+**A second cause.** With 12 voters the test still failed in 4 of 60 runs, which first looked like split votes. A trace showed that each
+candidate got all votes, learned from one of them that the former leader had restarted, and gave up its term, as the fences require.
+So up to six terms failed, and [their backoff](split-votes-at-long-round-trips.md) took over 10 s. Pre-votes now carry the fences too, and 150 of 150 runs passed.
+
 **Cost.** After 10 s without a leader the floor no longer covers two older images at once, which were not tolerated before either.
 
 **What remains.** With a bare odd majority, such as 3 of 5, the other answers do not intersect every majority. That is the limit of every
