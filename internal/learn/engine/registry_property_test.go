@@ -315,14 +315,16 @@ func (h *registryHistory) checkOffers() {
 	}
 }
 
-// checkOfferIsPure repeats a check-in in a state that has only the same entries, head and pause, all stored in one group.
+// checkOfferIsPure repeats a check-in in a state that has only the same entries, head, pause and folds, all stored in one group.
 func (h *registryHistory) checkOfferIsPure(id uint64, client registry.Client, expected Deployment) {
 	state := NewState(h.Pool.GetConfig(), h.Layout, h.InitialModel, 0)
 	for _, group := range state.Groups {
 		group.Head, group.Check.Paused = h.Groups[id].Head, h.Groups[id].Check.Paused
 	}
 	state.Groups[2].FormerEntries = slices.Collect(maps.Values(indexEntries(h.State)))
-	actual := require.Value(state.NewRouter(h.t.Context())).SelectModel(1, client)
+	router := require.Value(state.NewRouter(h.t.Context()))
+	router.foldedEntries[1] = h.listFoldedEntries()[id]
+	actual := router.SelectModel(1, client)
 	// The ID of a paused group's inherited head names that group.
 	require.True(h.t, actual.Offer.ID == expected.Offer.ID || actual.OffersHead() && expected.OffersHead(),
 		"the same registry and head give the offers %v and %v", expected.Offer.ID, actual.Offer.ID)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/registry"
 )
 
 // splitGroup creates the child of the split that change describes, and completes its event.
@@ -51,6 +52,22 @@ func (e *Editor) findUndoneFold(ctx context.Context, split grouping.Change) (*Fo
 // hasCurrentEntry reports whether the folded group published its head, and successor has since trained less than before the fold.
 // A group that was folded early has hardly trained, so its clients are later better off with the successor's model.
 func (f *Fold) hasCurrentEntry(successor *grouping.Seed) bool {
+	if f.Successor == nil {
+		return false
+	}
 	former, err := grouping.UnmarshalSeed(f.Successor.ID, f.Successor.State, nil)
 	return err == nil && f.Entry.ID.Group == f.Seed.ID && successor.GetReleasedMass() < 2*former.GetReleasedMass()
+}
+
+// listFoldedEntries returns, for each group, the last heads of the groups that were folded into it, while those are current.
+func (s *State) listFoldedEntries() map[uint64][]registry.ID {
+	entries := map[uint64][]registry.ID{}
+	for id, group := range s.Groups {
+		for _, checkpoint := range group.Checkpoints {
+			if fold := checkpoint.Fold; fold != nil && fold.hasCurrentEntry(s.Pool.GetSeed(id)) {
+				entries[id] = append(entries[id], fold.Entry.ID)
+			}
+		}
+	}
+	return entries
 }
