@@ -59,14 +59,22 @@ func TestClusterInvitesOrDefersEachClient(t *testing.T) {
 		t.Errorf("a check-in without an invitation got %v, expected a deferral and a ticket", header)
 	}
 
+	// These two have no invitation yet, which a repeated ask would keep.
+	carol, _ := c.contributeUpdate(0, "carol")
+	dave, _ := c.contributeUpdate(0, "dave")
 	c.requireOutput("operator", "settings", "set", "pacing.min_upload_interval_s=0", "pacing.max_group_updates_per_hour=1")
-	c.requireDeferral(alice.sendAsk(), "")
-	c.requireDeferral(alice.sendAsk(), api.DeferralGroup)
+	c.requireDeferral(carol.sendAsk(), "")
+	c.requireDeferral(dave.sendAsk(), api.DeferralGroup)
+	c.requireDeferral(carol.sendAsk(), "")
 
 	c.requireOutput("operator", "settings", "set", "pacing.max_group_updates_per_hour=0", "quota.max_updates_per_second=0.001")
-	require.WaitUntil(t, testTimeout, "the quota defers a client",
-		func() bool { return bob.sendAsk().Header.Get(api.HeaderNextUpload) != "" })
-	c.requireDeferral(bob.sendAsk(), api.DeferralQuota)
+	clientCount := 0
+	require.WaitUntil(t, testTimeout, "the quota defers a client", func() bool {
+		clientCount++
+		other := c.newClient(fmt.Sprint("client", clientCount))
+		return other.sendAsk().Header.Get(api.HeaderNextUpload) != ""
+	})
+	c.requireDeferral(dave.sendAsk(), api.DeferralQuota)
 
 	c.requireOutput("operator", "settings", "set", "quota.max_updates_per_second=0", "quota.max_check_ins_per_second=0.001")
 	invitation := bob.sendAsk().Header.Get(api.HeaderInvitation)
@@ -77,6 +85,11 @@ func TestClusterInvitesOrDefersEachClient(t *testing.T) {
 	}
 	for participant, expected := range map[testClient]api.Code{bob: "", alice: api.CodeRateLimited} {
 		c.requireCode(c.sendRequest(0, participant.token, "POST /v1/clients/"+participant.id+"/checkins", encodeTensors(newSignature(0)),
+			api.HeaderTask, c.taskID, api.HeaderInvitation, invitation), expected)
+	}
+	// An invitation exempts a check-in and three repetitions.
+	for _, expected := range []api.Code{"", "", "", api.CodeRateLimited} {
+		c.requireCode(c.sendRequest(0, bob.token, "POST /v1/clients/bob/checkins", encodeTensors(newSignature(0)),
 			api.HeaderTask, c.taskID, api.HeaderInvitation, invitation), expected)
 	}
 }

@@ -1,5 +1,7 @@
 package pacing
 
+import "math"
+
 // The delay of a client that a rate limit defers is one to two times the backlog, within these bounds.
 // The upper one spreads a burst that recurs each hour over a whole hour.
 const minBacklogSeconds, maxBacklogSeconds = 30, 3600
@@ -24,8 +26,11 @@ func (l *limiter) advanceTime(now, rate, burstSeconds float64) {
 	l.deferredCount, l.time = max(l.deferredCount-drainedCount, 0), max(now, l.time)
 }
 
-// hasToken reports whether a client with priority, from 0 to 1, may take a token. It may use that share of the burst.
-func (l *limiter) hasToken(priority float64) bool { return l.usedCount <= priority*(l.burstCount-1) }
+// hasToken reports whether a client with priority, from 0 to 1, may take a token. Any client may use the first half
+// of the burst, so a limit that does not bind defers none. The second half is divided by priority.
+func (l *limiter) hasToken(priority float64) bool {
+	return l.usedCount <= (1+math.Sqrt(priority))/2*(l.burstCount-1)
+}
 
 // scheduleReturn returns the delay of a deferred client. The clients of a burst return at about 70% of the rate.
 func (l *limiter) scheduleReturn(draw float64, isCounted bool) (seconds float64) {

@@ -4,6 +4,8 @@
 //     The balance is proportional to the gap between updates up to that point, so a deferral costs a client no weight.
 //   - Pacing retires no group: no interval exceeds a quarter of retire_after_s, and under a rate limit
 //     the clients of a group that has been idle for that long precede all others.
+//   - One priority orders the clients at the ask and at the upload.
+//   - A client is charged once for each update, however often it asks.
 //   - A deferral has a finite delay, and a limit that binds spreads the delays.
 //   - In a private task, the decision depends only on the settings and on the client's own record.
 //
@@ -11,9 +13,12 @@
 package pacing
 
 import (
+	"cmp"
+	"hash/crc32"
 	"maps"
-	"math"
 	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/acfl/acfl/api"
 )
@@ -25,6 +30,12 @@ const (
 	groupBurstSeconds, capacityBurstSeconds = 600, 2
 	// pressureLead makes the deferrals begin before the refusals of uploads.
 	pressureLead = 2
+	// A client is charged again only after this many other rounds, which bounds its share of the charges.
+	maxChargeCount = 4096
+	// A round repeats its check-in after a lost reply, or if a model that it needs has been replaced.
+	maxInvitationUseCount = 4
+	// InvitationLifetimeSeconds outlasts the computation of a signature.
+	InvitationLifetimeSeconds = 3600
 )
 
 // Stage is the part of a round that a check-in is.
@@ -42,8 +53,12 @@ const (
 	StageInvited
 )
 
+// Round identifies a client's next update by the client and the index of its last one.
+type Round struct{ Client, LastIndex uint64 }
+
 // Client is what a check-in and the ledger show of a client.
 type Client struct {
+	Round      Round
 	Stage      Stage
 	IsEligible bool
 	// IsNew is set if it has no update. SecondsSinceUpdate is in task time.
@@ -62,7 +77,7 @@ type Group struct {
 	ID uint64
 	// IntervalSeconds is Progress.IntervalSeconds, within GetMaxInterval.
 	IntervalSeconds float64
-	// RelativeSize is the group's client count over the mean of all groups.
+	// RelativeSize is the group's client count over the mean of all groups, or 0 before its first applied update.
 	RelativeSize float64
 	// IsIdle is set if it has had no update for GetMaxInterval.
 	IsIdle bool
@@ -72,7 +87,7 @@ type Group struct {
 type Capacity struct {
 	// UpdatesPerSecond may be infinite.
 	UpdatesPerSecond float64
-	// Pressure is the balance below which an upload is refused now.
+	// Pressure is the Client.ComputePriority below which an upload is refused now.
 	Pressure float64
 	Reason   api.DeferralReason
 }
@@ -101,6 +116,15 @@ type Pacer struct {
 	mutex    sync.Mutex
 	capacity limiter
 	groups   map[uint64]*limiter
+	charges  *simplelru.LRU[Round, charge]
+	// useCounts is keyed by the checksum of an invitation.
+	useCounts *simplelru.LRU[uint32, int]
+}
+
+// charge is what the limits have counted for a round. It is valid until expiresAt.
+type charge struct {
+	isInvited bool
+	expiresAt float64
 }
 
 // DecideCheckIn invites or defers client at now, which is in seconds on any monotonic clock.
@@ -128,41 +152,88 @@ func (c Client) deferToInterval(reason api.DeferralReason, seconds float64) Defe
 	return Deferral{reason, seconds*(1+intervalSpread*c.Draw) - c.SecondsSinceUpdate}
 }
 
+// ComputePriority returns a value from 0 to 1, on the scale of a balance, that puts new clients, rare reporters and small groups first.
+// A client of a group below the mean size must wait only in proportion to that size. Its balance alone would never
+// reach a new client's while those take all the capacity.
+func (c Client) ComputePriority(group Group) float64 {
+	if group.IsIdle {
+		return 1
+	}
+	size := min(cmp.Or(group.RelativeSize, 1), 1)
+	return min(c.Balance/(size*size), 1)
+}
+
 // applyRateLimits charges no limit unless the client is within all of them.
 func (p *Pacer) applyRateLimits(task Task, client Client, now float64) Deferral {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	last, isRepeated := p.getCharge(client.Round, now)
+	if last.isInvited {
+		return Deferral{}
+	}
 	nodeCount, isCharged := float64(max(task.NodeCount, 1)), client.Stage != StageRefresh
+	deferClient := func(limit *limiter, reason api.DeferralReason) Deferral {
+		isCounted := isCharged && !isRepeated
+		seconds := limit.scheduleReturn(client.Draw, isCounted)
+		if isCounted {
+			p.charges.Add(client.Round, charge{expiresAt: now + seconds})
+		}
+		return Deferral{reason, seconds}
+	}
 	var charged []*limiter
 	// Only its signature shows the group of a new client.
 	if task.MaxGroupUpdatesPerHour > 0 && !client.IsNew {
 		group := p.getGroupLimiter(task.Group.ID, now)
 		group.advanceTime(now, task.MaxGroupUpdatesPerHour/3600/nodeCount, groupBurstSeconds)
-		if charged = append(charged, group); !group.hasToken(math.Sqrt(client.Balance)) {
-			return Deferral{api.DeferralGroup, group.scheduleReturn(client.Draw, isCharged)}
+		if charged = append(charged, group); !group.hasToken(client.Balance) {
+			return deferClient(group, api.DeferralGroup)
 		}
 	}
 	if client.Stage != StageUninvited {
 		p.capacity.advanceTime(now, task.Capacity.UpdatesPerSecond/nodeCount, capacityBurstSeconds)
-		charged = append(charged, &p.capacity)
-		if client.Balance < pressureLead*task.Capacity.Pressure || !p.hasCapacity(client, task.Group) {
-			return Deferral{task.Capacity.Reason, p.capacity.scheduleReturn(client.Draw, isCharged)}
+		if charged = append(charged, &p.capacity); !p.hasCapacity(client, task) {
+			return deferClient(&p.capacity, task.Capacity.Reason)
 		}
 	}
-	for _, limit := range charged {
-		if isCharged {
+	if isCharged && len(charged) > 0 {
+		for _, limit := range charged {
 			limit.usedCount++
 		}
+		p.charges.Add(client.Round, charge{isInvited: true, expiresAt: now + InvitationLifetimeSeconds})
 	}
 	return Deferral{}
 }
 
-// hasCapacity puts new clients, rare reporters and small groups first. One token beyond the burst is reserved for idle groups.
-func (p *Pacer) hasCapacity(client Client, group Group) bool {
-	if group.IsIdle && !client.IsNew {
-		return p.capacity.usedCount <= p.capacity.burstCount
+// hasCapacity reserves one token beyond the burst for idle groups, whose clients are invited whenever their uploads would be accepted.
+func (p *Pacer) hasCapacity(client Client, task Task) bool {
+	if task.Group.IsIdle && !client.IsNew {
+		return task.Capacity.Pressure < 1 && p.capacity.usedCount <= p.capacity.burstCount
 	}
-	return p.capacity.hasToken(max(math.Sqrt(client.Balance), 1-group.RelativeSize))
+	priority := client.ComputePriority(task.Group)
+	return priority >= pressureLead*task.Capacity.Pressure && p.capacity.hasToken(priority)
+}
+
+// RedeemInvitation counts a check-in with a valid invitation, and reports whether its ask has paid for that check-in.
+func (p *Pacer) RedeemInvitation(invitation string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.useCounts == nil {
+		p.useCounts, _ = simplelru.NewLRU[uint32, int](maxChargeCount, nil)
+	}
+	key := crc32.ChecksumIEEE([]byte(invitation))
+	useCount, _ := p.useCounts.Get(key)
+	p.useCounts.Add(key, useCount+1)
+	return useCount < maxInvitationUseCount
+}
+
+func (p *Pacer) getCharge(round Round, now float64) (_ charge, isValid bool) {
+	if p.charges == nil {
+		p.charges, _ = simplelru.NewLRU[Round, charge](maxChargeCount, nil) // Only a size below 1 is an error.
+	}
+	if last, isKnown := p.charges.Get(round); isKnown && now < last.expiresAt {
+		return last, true
+	}
+	return charge{}, false
 }
 
 func (p *Pacer) getGroupLimiter(group uint64, now float64) *limiter {

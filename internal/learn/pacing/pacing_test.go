@@ -19,6 +19,7 @@ func selectValue[Value any](random *rand.Rand, values ...Value) Value {
 
 func drawClient(random *rand.Rand) Client {
 	client := Client{
+		Round: Round{Client: random.Uint64()},
 		Stage: Stage(random.IntN(4)), IsEligible: random.IntN(8) > 0, IsNew: random.IntN(4) == 0,
 		SecondsSinceUpdate: math.Exp(12 * random.Float64()), Balance: min(2*random.Float64(), 1), Draw: random.Float64(),
 	}
@@ -111,6 +112,7 @@ func floodPacer(askCount int, tasks []Task, clients []Client) (invitedCounts []i
 	random, pacer, invitedCounts := rand.New(rand.NewPCG(1, 5)), &Pacer{}, make([]int, len(clients))
 	for step := range 3600 * askCount {
 		index := random.IntN(len(clients))
+		clients[index].Round.Client = uint64(step)
 		if pacer.DecideCheckIn(tasks[index%len(tasks)], clients[index], float64(step)/float64(askCount)).Reason == "" {
 			invitedCounts[index]++
 		}
@@ -136,8 +138,8 @@ func TestFloodOfNewClientsDoesNotStarveAnIdleGroup(t *testing.T) {
 		idle.Group = Group{RelativeSize: 5, IsIdle: true}
 		for step := 1; step <= caseCount; step++ {
 			now := float64(step) / 100 / rate
-			pacer.DecideCheckIn(busy, Client{IsEligible: true, IsNew: true, Balance: 1}, now)
-			if step%1000 == 0 && pacer.DecideCheckIn(idle, Client{IsEligible: true, Balance: 0.01}, now).Reason != "" {
+			pacer.DecideCheckIn(busy, Client{Round: Round{Client: uint64(step)}, IsEligible: true, IsNew: true, Balance: 1}, now)
+			if step%1000 == 0 && pacer.DecideCheckIn(idle, Client{Round: Round{LastIndex: uint64(step)}, IsEligible: true, Balance: 0.01}, now).Reason != "" {
 				t.Fatalf("the idle group's client is deferred at %v s, at the rate %v", now, rate)
 			}
 		}
@@ -158,12 +160,69 @@ func TestDeferredBurstReturnsWithinTheCapacity(t *testing.T) {
 	const rate, burstCount, minuteCount = 50, 100_000, 2 * maxBacklogSeconds / 60
 	random, pacer, task := rand.New(rand.NewPCG(1, 6)), &Pacer{}, Task{Capacity: Capacity{UpdatesPerSecond: rate, Reason: api.DeferralCapacity}}
 	returnCounts := make([]int, minuteCount)
-	for range burstCount {
-		if deferral := pacer.DecideCheckIn(task, Client{IsEligible: true, Balance: 1, Draw: random.Float64()}, 0); deferral.Reason != "" {
+	for index := range uint64(burstCount) {
+		client := Client{Round: Round{Client: index}, IsEligible: true, Balance: 1, Draw: random.Float64()}
+		if deferral := pacer.DecideCheckIn(task, client, 0); deferral.Reason != "" {
 			returnCounts[int(deferral.Seconds/60)]++
 		}
 	}
 	if peakCount := slices.Max(returnCounts); peakCount > 60*rate || peakCount < 30*rate {
 		t.Errorf("%d clients return in one minute, expected from %d to %d", peakCount, 30*rate, 60*rate)
+	}
+}
+
+// New clients have the balance 1, and their uploads keep the pressure at the value that begins to defer them.
+func TestSmallAndIdleGroupsAreInvitedWhileNewClientsExceedTheQuota(t *testing.T) {
+	quota := Capacity{UpdatesPerSecond: 10, Pressure: 1.0 / pressureLead, Reason: api.DeferralQuota}
+	newClient, returning := Client{IsEligible: true, IsNew: true, Balance: 1}, Client{IsEligible: true, Balance: 0.05}
+	var tasks []Task
+	for _, group := range []Group{{RelativeSize: 2}, {RelativeSize: 0.2}, {RelativeSize: 2}} {
+		tasks = append(tasks, Task{Group: group, Capacity: quota})
+	}
+	if counts := floodPacer(60, tasks, []Client{newClient, returning, returning}); counts[1] < counts[0]/2 || counts[2] > 0 {
+		t.Errorf("new clients, a small and a large group got %v invitations; expected about as many for the first two", counts)
+	}
+	for pressure, isInvited := range map[float64]bool{0.9: true, 1: false} {
+		task := Task{Group: Group{RelativeSize: 2, IsIdle: true}, Capacity: quota}
+		task.Capacity.Pressure = pressure
+		if deferral := new(Pacer).DecideCheckIn(task, returning, 0); (deferral.Reason == "") != isInvited {
+			t.Errorf("an idle group's client got %+v at the pressure %v", deferral, pressure)
+		}
+	}
+}
+
+func TestInvitedClientHasThePriorityForItsUpload(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 7))
+	for range caseCount {
+		task, client := drawTask(random), drawClient(random)
+		client.Stage, task.Capacity.Pressure = StageAsk, 1.2*random.Float64()
+		if new(Pacer).DecideCheckIn(task, client, 0).Reason == "" && client.ComputePriority(task.Group) < task.Capacity.Pressure {
+			t.Fatalf("%+v in %+v is invited, and its upload would be refused", client, task)
+		}
+	}
+}
+
+func TestRepeatedAsksChangeNoOtherClientsDecision(t *testing.T) {
+	for name, task := range map[string]Task{
+		"quota":       {Capacity: Capacity{UpdatesPerSecond: 2, Reason: api.DeferralQuota}},
+		"group limit": {Pacing: api.Pacing{MaxGroupUpdatesPerHour: 60}, Capacity: unlimited},
+	} {
+		random, plain, repeated, deferredCount := rand.New(rand.NewPCG(1, 8)), &Pacer{}, &Pacer{}, 0
+		for index := range uint64(500) {
+			client := Client{Round: Round{Client: index}, IsEligible: true, Balance: random.Float64(), Draw: random.Float64()}
+			now := float64(index) / 5
+			expected := plain.DecideCheckIn(task, client, now)
+			if expected.Reason != "" {
+				deferredCount++
+			}
+			for range 1 + random.IntN(20) {
+				if actual := repeated.DecideCheckIn(task, client, now); actual != expected {
+					t.Fatalf("%s: client %d got %+v; expected %+v as without repeated asks", name, index, actual, expected)
+				}
+			}
+		}
+		if deferredCount == 0 {
+			t.Errorf("%s: no client is deferred", name)
+		}
 	}
 }

@@ -30,7 +30,8 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	stage := c.getStage(request)
 	// A blocked client uses no quota, and is refused below. An invited one has used it already.
 	if err := c.checkCheckInQuota(func(limiter *rate.Limiter) bool {
-		return stage == pacing.StageInvited || c.checkLocalBlock(request.ClientID) != nil || limiter.Allow()
+		return stage == pacing.StageInvited && c.pacer.RedeemInvitation(request.Invitation) ||
+			c.checkLocalBlock(request.ClientID) != nil || limiter.Allow()
 	}); err != nil {
 		return api.CheckInReply{}, err
 	}

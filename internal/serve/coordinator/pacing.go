@@ -17,9 +17,6 @@ import (
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
-// invitationLifetime outlasts the computation of a signature.
-const invitationLifetime = time.Hour
-
 // getStage treats an invalid or expired invitation as absent.
 func (c *Coordinator) getStage(request api.CheckInRequest) pacing.Stage {
 	switch {
@@ -29,15 +26,27 @@ func (c *Coordinator) getStage(request api.CheckInRequest) pacing.Stage {
 		return pacing.StageRefresh
 	}
 	issueTime, err := c.TicketKeys.VerifyInvitation(request.Invitation, request.TaskID, request.ClientID)
-	if err != nil || c.Now().Sub(time.Unix(issueTime, 0)) > invitationLifetime {
+	if err != nil || c.Now().Sub(time.Unix(issueTime, 0)).Seconds() > pacing.InvitationLifetimeSeconds {
 		return pacing.StageUninvited
 	}
 	return pacing.StageInvited
 }
 
+// computePriority returns the pressure up to which the client's requests are admitted. In a private task it depends on no other client.
+func (c *Coordinator) computePriority(view *ledger.View, record *ledgerpb.Client) float64 {
+	client := pacing.Client{Balance: float64(view.ComputeBalance(record)) / grouping.BalanceOne}
+	if state := c.Catalog.GetLoaded(); state != nil && state.Privacy == nil {
+		if group := state.View.ResolveGroup(record.Group); group != nil {
+			return client.ComputePriority(state.Router.GetPacingGroup(group.Id))
+		}
+	}
+	return client.Balance
+}
+
 // newPacingClient sets the fields that follow from the ledger.
 func newPacingClient(view *ledger.View, clientID string, record *ledgerpb.Client) pacing.Client {
 	client := pacing.Client{
+		Round: pacing.Round{Client: grouping.ComputeClientKey(clientID).GetContributorID(), LastIndex: record.Index},
 		IsNew: record.Index == 0,
 		SecondsSinceUpdate: max(
 			catalog.ConvertToSeconds(view.GetSealedTaskTime())-catalog.ConvertToSeconds(record.TaskTimeMilliseconds), 0),

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -56,9 +57,11 @@ func TestOverloadRefusesCheckInsAndRecentClientsFirst(t *testing.T) {
 func TestCongestionLimitsTheInvitationsUntilTheNodeIsIdle(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		c.contributeUpdate(1, 0, 0)
+		clientCount := 0
 		countInvitations := func(askCount int) (count int) {
 			for range askCount {
-				request := api.CheckInRequest{ClientID: "asking", TaskID: c.task.TaskID, Encoding: api.EncodingF32, IsAsk: true}
+				clientCount++
+				request := api.CheckInRequest{ClientID: strconv.Itoa(clientCount), TaskID: c.task.TaskID, Encoding: api.EncodingF32, IsAsk: true}
 				if reply := require.Value(c.getCoordinator(1).CheckIn(c.ctx, request)); reply.Deferral != api.DeferralCapacity {
 					count++
 				}

@@ -38,6 +38,7 @@ func (b *Backend) Ask(_ context.Context, checkIn simulate.CheckIn) (simulate.Ans
 		Pacing: b.options.Pacing, IsPrivate: b.state.Privacy != nil, Group: b.router.GetPacingGroup(deployment.Group),
 		Capacity: pacing.Capacity{UpdatesPerSecond: cmp.Or(b.options.MaxUpdatesPerSecond, math.Inf(1)), Reason: api.DeferralCapacity},
 	}, pacing.Client{
+		Round:      pacing.Round{Client: uint64(checkIn.Client), LastIndex: b.lastIndexes[checkIn.Client]},
 		IsEligible: true, IsNew: !isKnown, SecondsSinceUpdate: b.state.TaskTime - last.taskTime, Balance: b.newApplicant(checkIn).Balance,
 		Draw: rand.New(rand.NewPCG(uint64(checkIn.Client), math.Float64bits(checkIn.AtSeconds))).Float64(),
 	}, checkIn.AtSeconds)
