@@ -133,11 +133,11 @@ func TestMeasurementCountsOnlyReportsOnItsRunnerUpAndRevision(t *testing.T) {
 	addReports(100, gainClientCount, 2, 9, 9)
 	addReports(200, gainClientCount, 3, 10, 9)
 	addReports(300, gainClientCount-1, 2, 10, 0.5)
-	require.True(t, state.TakeMeasurement(Population{}, 10) == nil, "%d reports gave a measurement", gainClientCount-1)
+	require.True(t, state.TakeMeasurement(Population{}, 0, 0, 10) == nil, "%d reports gave a measurement", gainClientCount-1)
 	addReports(400, 1, 2, 10, 0.5)
-	actual := state.TakeMeasurement(Population{}, 10)
+	actual := state.TakeMeasurement(Population{}, 0, 0, 10)
 	require.True(t, actual != nil && actual.RunnerUp == 2 && math.Abs(actual.Mean-0.5) < 1e-6, "the measurement is %+v, expected 0.5 over group 2", actual)
-	require.True(t, state.TakeMeasurement(Population{}, 10) == nil, "the same reports gave a second measurement")
+	require.True(t, state.TakeMeasurement(Population{}, 0, 0, 10) == nil, "the same reports gave a second measurement")
 }
 
 func TestLargeMinorityVetoesAPointThatHelpsTheMean(t *testing.T) {

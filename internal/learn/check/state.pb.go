@@ -70,7 +70,7 @@ func (x Result_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Verdict.Descriptor instead.
 func (Result_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // State is the release check of one group. Times are task time in seconds.
@@ -788,7 +788,11 @@ type Gain struct {
 	OpenedAt float64 `protobuf:"fixed64,3,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
 	Votes    []*Vote `protobuf:"bytes,4,rep,name=votes,proto3" json:"votes,omitempty"`
 	// As in Trial.
-	RepeatCount   uint32 `protobuf:"varint,5,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
+	RepeatCount uint32 `protobuf:"varint,5,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
+	// The sum, over votes, of the loss that releases have saved since each vote.
+	VoteLagSum float64 `protobuf:"fixed64,6,opt,name=vote_lag_sum,json=voteLagSum,proto3" json:"vote_lag_sum,omitempty"`
+	// Absent unless a finished measurement awaits the trial that shows its lag.
+	Pending       *PendingGain `protobuf:"bytes,7,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +862,97 @@ func (x *Gain) GetRepeatCount() uint32 {
 	return 0
 }
 
+func (x *Gain) GetVoteLagSum() float64 {
+	if x != nil {
+		return x.VoteLagSum
+	}
+	return 0
+}
+
+func (x *Gain) GetPending() *PendingGain {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+// PendingGain has the fields of acfl.grouping.BoundedGain. Its lag is the loss that releases have saved since its votes.
+type PendingGain struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MeanGain      float64                `protobuf:"fixed64,1,opt,name=mean_gain,json=meanGain,proto3" json:"mean_gain,omitempty"`
+	StandardError float64                `protobuf:"fixed64,2,opt,name=standard_error,json=standardError,proto3" json:"standard_error,omitempty"`
+	Lag           float64                `protobuf:"fixed64,3,opt,name=lag,proto3" json:"lag,omitempty"`
+	GroupAge      float64                `protobuf:"fixed64,4,opt,name=group_age,json=groupAge,proto3" json:"group_age,omitempty"`
+	ReleasedMass  float64                `protobuf:"fixed64,5,opt,name=released_mass,json=releasedMass,proto3" json:"released_mass,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingGain) Reset() {
+	*x = PendingGain{}
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingGain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingGain) ProtoMessage() {}
+
+func (x *PendingGain) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingGain.ProtoReflect.Descriptor instead.
+func (*PendingGain) Descriptor() ([]byte, []int) {
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PendingGain) GetMeanGain() float64 {
+	if x != nil {
+		return x.MeanGain
+	}
+	return 0
+}
+
+func (x *PendingGain) GetStandardError() float64 {
+	if x != nil {
+		return x.StandardError
+	}
+	return 0
+}
+
+func (x *PendingGain) GetLag() float64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
+}
+
+func (x *PendingGain) GetGroupAge() float64 {
+	if x != nil {
+		return x.GroupAge
+	}
+	return 0
+}
+
+func (x *PendingGain) GetReleasedMass() float64 {
+	if x != nil {
+		return x.ReleasedMass
+	}
+	return 0
+}
+
 // Vote holds one client's loss under each evaluated model, minus its loss under the served one.
 type Vote struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -878,7 +973,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +985,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +998,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Vote) GetClient() uint64 {
@@ -981,7 +1076,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1088,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1101,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetVerdict() Result_Verdict {
@@ -1160,13 +1255,22 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x04mass\x18\x03 \x01(\x01R\x04mass\x12&\n" +
 	"\x05votes\x18\x04 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12!\n" +
 	"\frepeat_count\x18\x05 \x01(\rR\vrepeatCount\x12!\n" +
-	"\fupdate_count\x18\x06 \x01(\x04R\vupdateCount\"\xa7\x01\n" +
+	"\fupdate_count\x18\x06 \x01(\x04R\vupdateCount\"\xfc\x01\n" +
 	"\x04Gain\x12\x1b\n" +
 	"\trunner_up\x18\x01 \x01(\x04R\brunnerUp\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1b\n" +
 	"\topened_at\x18\x03 \x01(\x01R\bopenedAt\x12&\n" +
 	"\x05votes\x18\x04 \x03(\v2\x10.acfl.check.VoteR\x05votes\x12!\n" +
-	"\frepeat_count\x18\x05 \x01(\rR\vrepeatCount\"\xeb\x01\n" +
+	"\frepeat_count\x18\x05 \x01(\rR\vrepeatCount\x12 \n" +
+	"\fvote_lag_sum\x18\x06 \x01(\x01R\n" +
+	"voteLagSum\x121\n" +
+	"\apending\x18\a \x01(\v2\x17.acfl.check.PendingGainR\apending\"\xa5\x01\n" +
+	"\vPendingGain\x12\x1b\n" +
+	"\tmean_gain\x18\x01 \x01(\x01R\bmeanGain\x12%\n" +
+	"\x0estandard_error\x18\x02 \x01(\x01R\rstandardError\x12\x10\n" +
+	"\x03lag\x18\x03 \x01(\x01R\x03lag\x12\x1b\n" +
+	"\tgroup_age\x18\x04 \x01(\x01R\bgroupAge\x12#\n" +
+	"\rreleased_mass\x18\x05 \x01(\x01R\freleasedMass\"\xeb\x01\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1f\n" +
 	"\vserved_loss\x18\x02 \x01(\x02R\n" +
@@ -1207,7 +1311,7 @@ func file_internal_learn_check_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_learn_check_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_learn_check_state_proto_goTypes = []any{
 	(Result_Verdict)(0),        // 0: acfl.check.Result.Verdict
 	(*State)(nil),              // 1: acfl.check.State
@@ -1217,31 +1321,33 @@ var file_internal_learn_check_state_proto_goTypes = []any{
 	(*Lag)(nil),                // 5: acfl.check.Lag
 	(*Trial)(nil),              // 6: acfl.check.Trial
 	(*Gain)(nil),               // 7: acfl.check.Gain
-	(*Vote)(nil),               // 8: acfl.check.Vote
-	(*Result)(nil),             // 9: acfl.check.Result
-	(*optimizer.Snapshot)(nil), // 10: acfl.optimizer.Snapshot
-	(*pacing.Progress)(nil),    // 11: acfl.pacing.Progress
-	(*metric.State)(nil),       // 12: acfl.metric.State
+	(*PendingGain)(nil),        // 8: acfl.check.PendingGain
+	(*Vote)(nil),               // 9: acfl.check.Vote
+	(*Result)(nil),             // 10: acfl.check.Result
+	(*optimizer.Snapshot)(nil), // 11: acfl.optimizer.Snapshot
+	(*pacing.Progress)(nil),    // 12: acfl.pacing.Progress
+	(*metric.State)(nil),       // 13: acfl.metric.State
 }
 var file_internal_learn_check_state_proto_depIdxs = []int32{
 	5,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
-	10, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
+	11, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
 	6,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
-	9,  // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
+	10, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
 	4,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
 	7,  // 5: acfl.check.State.gain:type_name -> acfl.check.Gain
 	3,  // 6: acfl.check.State.tracked_clients:type_name -> acfl.check.TrackedClient
-	11, // 7: acfl.check.State.progress:type_name -> acfl.pacing.Progress
-	12, // 8: acfl.check.State.metrics:type_name -> acfl.metric.State
+	12, // 7: acfl.check.State.progress:type_name -> acfl.pacing.Progress
+	13, // 8: acfl.check.State.metrics:type_name -> acfl.metric.State
 	2,  // 9: acfl.check.State.contributors:type_name -> acfl.check.Contributors
-	8,  // 10: acfl.check.Trial.votes:type_name -> acfl.check.Vote
-	8,  // 11: acfl.check.Gain.votes:type_name -> acfl.check.Vote
-	0,  // 12: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 10: acfl.check.Trial.votes:type_name -> acfl.check.Vote
+	9,  // 11: acfl.check.Gain.votes:type_name -> acfl.check.Vote
+	8,  // 12: acfl.check.Gain.pending:type_name -> acfl.check.PendingGain
+	0,  // 13: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_check_state_proto_init() }
@@ -1257,7 +1363,7 @@ func file_internal_learn_check_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_check_state_proto_rawDesc), len(file_internal_learn_check_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,14 +16,26 @@ func (e *Epoch) stepGain(seed *grouping.Seed, group *Group, population check.Pop
 			runnerUp = state.Boundaries[0].Neighbor
 		}
 	}
-	group.Check.MeasureAgainst(runnerUp, state.Revision, e.taskTime)
-	if gain := group.Check.TakeMeasurement(population, e.taskTime); gain != nil {
+	if !group.Check.MeasureAgainst(runnerUp, state.Revision, e.taskTime) && state.NeighborComparison != nil {
+		state.NeighborComparison.BoundedGains = nil
+	}
+	releasedMass := e.previous.Pool.GetSeed(seed.ID).GetReleasedMass()
+	if gain := group.Check.TakeMeasurement(population, state.CreatedAt, releasedMass, e.taskTime); gain != nil {
 		state.NeighborComparison = &grouping.NeighborComparison{
 			Neighbor: gain.RunnerUp, ClientCount: uint32(gain.ClientCount), MeanGain: gain.Mean, StandardError: gain.StandardError,
-			StartedAt: gain.StartedAt,
+			StartedAt: gain.StartedAt, BoundedGains: state.NeighborComparison.GetBoundedGains(),
 		}
 	} else if state.NeighborComparison == nil && isMeasurable && (runnerUp != 0 || !group.Head.ID.IsInitial()) {
 		// Without one the reviewer takes the clients for ones that report no losses, and merges without a measurement.
 		state.NeighborComparison = &grouping.NeighborComparison{StartedAt: e.taskTime}
+	}
+}
+
+// boundGain gives the reviewer the measurement whose lag the result of trial has shown, if there is one.
+func boundGain(seed *grouping.Seed, state *check.State, trial *check.Trial, result *check.Result) {
+	if gain, comparison := state.BoundGain(trial, result), seed.GetState().NeighborComparison; gain != nil && comparison != nil {
+		comparison.AddBoundedGain(&grouping.BoundedGain{
+			MeanGain: gain.MeanGain, StandardError: gain.StandardError, Lag: gain.Lag, GroupAge: gain.GroupAge, ReleasedMass: gain.ReleasedMass,
+		})
 	}
 }

@@ -8,12 +8,23 @@ import (
 // maxSplitResults is the most results that one group stores.
 const maxSplitResults = 64
 
-// addSplitResults keeps the latest results.
+// BoundedGainCount is the number of bounded gains that a NeighborComparison keeps.
+const BoundedGainCount = 2
+
+// AddBoundedGain appends gain, and removes the oldest beyond BoundedGainCount.
+func (c *NeighborComparison) AddBoundedGain(gain *BoundedGain) {
+	c.BoundedGains = append(c.BoundedGains[max(len(c.BoundedGains)+1-BoundedGainCount, 0):], gain)
+}
+
+// addSplitResults keeps the latest results, and of each group only its last.
 func (s *SeedState) addSplitResults(results ...*SplitResult) {
-	all := slices.Concat(s.SplitResults, results)
+	all, hasResult := slices.Concat(results, s.SplitResults), map[uint64]bool{}
 	slices.SortStableFunc(all, func(a, b *SplitResult) int { return cmp.Compare(b.MeasuredAt, a.MeasuredAt) })
-	// A rollback recreates a merged group with results that its successor has kept.
-	all = slices.CompactFunc(all, func(a, b *SplitResult) bool { return a.Group == b.Group && a.MeasuredAt == b.MeasuredAt })
+	all = slices.DeleteFunc(all, func(result *SplitResult) bool {
+		isReplaced := hasResult[result.Group]
+		hasResult[result.Group] = true
+		return isReplaced
+	})
 	s.SplitResults = all[:min(len(all), maxSplitResults)]
 }
 

@@ -566,6 +566,8 @@ type NeighborComparison struct {
 	MeanGain      float64 `protobuf:"fixed64,3,opt,name=mean_gain,json=meanGain,proto3" json:"mean_gain,omitempty"`
 	StandardError float64 `protobuf:"fixed64,4,opt,name=standard_error,json=standardError,proto3" json:"standard_error,omitempty"`
 	StartedAt     float64 `protobuf:"fixed64,5,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	// The latest measurements against neighbor that a trial has followed, oldest first.
+	BoundedGains  []*BoundedGain `protobuf:"bytes,6,rep,name=bounded_gains,json=boundedGains,proto3" json:"bounded_gains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +637,92 @@ func (x *NeighborComparison) GetStartedAt() float64 {
 	return 0
 }
 
+func (x *NeighborComparison) GetBoundedGains() []*BoundedGain {
+	if x != nil {
+		return x.BoundedGains
+	}
+	return nil
+}
+
+// BoundedGain is a measured gain, with an estimate of how far the lag of the group's served model has lowered it.
+type BoundedGain struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MeanGain      float64                `protobuf:"fixed64,1,opt,name=mean_gain,json=meanGain,proto3" json:"mean_gain,omitempty"`
+	StandardError float64                `protobuf:"fixed64,2,opt,name=standard_error,json=standardError,proto3" json:"standard_error,omitempty"`
+	// The loss that the group's clients could still save by training.
+	Lag float64 `protobuf:"fixed64,3,opt,name=lag,proto3" json:"lag,omitempty"`
+	// The group's age in seconds at the start of the measurement, and its released mass at the end.
+	GroupAge      float64 `protobuf:"fixed64,4,opt,name=group_age,json=groupAge,proto3" json:"group_age,omitempty"`
+	ReleasedMass  float64 `protobuf:"fixed64,5,opt,name=released_mass,json=releasedMass,proto3" json:"released_mass,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BoundedGain) Reset() {
+	*x = BoundedGain{}
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BoundedGain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BoundedGain) ProtoMessage() {}
+
+func (x *BoundedGain) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BoundedGain.ProtoReflect.Descriptor instead.
+func (*BoundedGain) Descriptor() ([]byte, []int) {
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BoundedGain) GetMeanGain() float64 {
+	if x != nil {
+		return x.MeanGain
+	}
+	return 0
+}
+
+func (x *BoundedGain) GetStandardError() float64 {
+	if x != nil {
+		return x.StandardError
+	}
+	return 0
+}
+
+func (x *BoundedGain) GetLag() float64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
+}
+
+func (x *BoundedGain) GetGroupAge() float64 {
+	if x != nil {
+		return x.GroupAge
+	}
+	return 0
+}
+
+func (x *BoundedGain) GetReleasedMass() float64 {
+	if x != nil {
+		return x.ReleasedMass
+	}
+	return 0
+}
+
 // SplitResult compares a young group's predicted loss gain with a NeighborComparison.
 type SplitResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -652,7 +740,7 @@ type SplitResult struct {
 
 func (x *SplitResult) Reset() {
 	*x = SplitResult{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +752,7 @@ func (x *SplitResult) String() string {
 func (*SplitResult) ProtoMessage() {}
 
 func (x *SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +765,7 @@ func (x *SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResult.ProtoReflect.Descriptor instead.
 func (*SplitResult) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SplitResult) GetGroup() uint64 {
@@ -736,7 +824,7 @@ type DiscardedRange struct {
 
 func (x *DiscardedRange) Reset() {
 	*x = DiscardedRange{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +836,7 @@ func (x *DiscardedRange) String() string {
 func (*DiscardedRange) ProtoMessage() {}
 
 func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +849,7 @@ func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedRange.ProtoReflect.Descriptor instead.
 func (*DiscardedRange) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DiscardedRange) GetGroup() uint64 {
@@ -805,7 +893,7 @@ type StatisticsRound struct {
 
 func (x *StatisticsRound) Reset() {
 	*x = StatisticsRound{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +905,7 @@ func (x *StatisticsRound) String() string {
 func (*StatisticsRound) ProtoMessage() {}
 
 func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +918,7 @@ func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsRound.ProtoReflect.Descriptor instead.
 func (*StatisticsRound) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatisticsRound) GetFirstVersion() uint64 {
@@ -870,7 +958,7 @@ type Boundary struct {
 
 func (x *Boundary) Reset() {
 	*x = Boundary{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +970,7 @@ func (x *Boundary) String() string {
 func (*Boundary) ProtoMessage() {}
 
 func (x *Boundary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +983,7 @@ func (x *Boundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundary.ProtoReflect.Descriptor instead.
 func (*Boundary) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Boundary) GetNeighbor() uint64 {
@@ -939,7 +1027,7 @@ type RunningMean struct {
 
 func (x *RunningMean) Reset() {
 	*x = RunningMean{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1039,7 @@ func (x *RunningMean) String() string {
 func (*RunningMean) ProtoMessage() {}
 
 func (x *RunningMean) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1052,7 @@ func (x *RunningMean) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMean.ProtoReflect.Descriptor instead.
 func (*RunningMean) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunningMean) GetValue() float64 {
@@ -999,7 +1087,7 @@ type ClientValue struct {
 
 func (x *ClientValue) Reset() {
 	*x = ClientValue{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1099,7 @@ func (x *ClientValue) String() string {
 func (*ClientValue) ProtoMessage() {}
 
 func (x *ClientValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1112,7 @@ func (x *ClientValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientValue.ProtoReflect.Descriptor instead.
 func (*ClientValue) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClientValue) GetClient() uint64 {
@@ -1059,7 +1147,7 @@ type ClientShare struct {
 
 func (x *ClientShare) Reset() {
 	*x = ClientShare{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1159,7 @@ func (x *ClientShare) String() string {
 func (*ClientShare) ProtoMessage() {}
 
 func (x *ClientShare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1172,7 @@ func (x *ClientShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientShare.ProtoReflect.Descriptor instead.
 func (*ClientShare) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClientShare) GetClient() uint64 {
@@ -1112,7 +1200,7 @@ type RunningMedian struct {
 
 func (x *RunningMedian) Reset() {
 	*x = RunningMedian{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1212,7 @@ func (x *RunningMedian) String() string {
 func (*RunningMedian) ProtoMessage() {}
 
 func (x *RunningMedian) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1225,7 @@ func (x *RunningMedian) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMedian.ProtoReflect.Descriptor instead.
 func (*RunningMedian) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RunningMedian) GetValue() float64 {
@@ -1224,14 +1312,21 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\x06locale\x18\x01 \x01(\tR\x06locale\x12\x12\n" +
 	"\x04mass\x18\x02 \x01(\x01R\x04mass\x12\x1f\n" +
 	"\vclient_mask\x18\x03 \x01(\x06R\n" +
-	"clientMask\"\xb6\x01\n" +
+	"clientMask\"\xf7\x01\n" +
 	"\x12NeighborComparison\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12!\n" +
 	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12\x1b\n" +
 	"\tmean_gain\x18\x03 \x01(\x01R\bmeanGain\x12%\n" +
 	"\x0estandard_error\x18\x04 \x01(\x01R\rstandardError\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x05 \x01(\x01R\tstartedAt\"\xda\x01\n" +
+	"started_at\x18\x05 \x01(\x01R\tstartedAt\x12?\n" +
+	"\rbounded_gains\x18\x06 \x03(\v2\x1a.acfl.grouping.BoundedGainR\fboundedGains\"\xa5\x01\n" +
+	"\vBoundedGain\x12\x1b\n" +
+	"\tmean_gain\x18\x01 \x01(\x01R\bmeanGain\x12%\n" +
+	"\x0estandard_error\x18\x02 \x01(\x01R\rstandardError\x12\x10\n" +
+	"\x03lag\x18\x03 \x01(\x01R\x03lag\x12\x1b\n" +
+	"\tgroup_age\x18\x04 \x01(\x01R\bgroupAge\x12#\n" +
+	"\rreleased_mass\x18\x05 \x01(\x01R\freleasedMass\"\xda\x01\n" +
 	"\vSplitResult\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12!\n" +
 	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12%\n" +
@@ -1283,50 +1378,52 @@ func file_internal_learn_grouping_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_grouping_state_proto_rawDescData
 }
 
-var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_learn_grouping_state_proto_goTypes = []any{
 	(*SeedState)(nil),          // 0: acfl.grouping.SeedState
 	(*Traffic)(nil),            // 1: acfl.grouping.Traffic
 	(*Transition)(nil),         // 2: acfl.grouping.Transition
 	(*LocaleCount)(nil),        // 3: acfl.grouping.LocaleCount
 	(*NeighborComparison)(nil), // 4: acfl.grouping.NeighborComparison
-	(*SplitResult)(nil),        // 5: acfl.grouping.SplitResult
-	(*DiscardedRange)(nil),     // 6: acfl.grouping.DiscardedRange
-	(*StatisticsRound)(nil),    // 7: acfl.grouping.StatisticsRound
-	(*Boundary)(nil),           // 8: acfl.grouping.Boundary
-	(*RunningMean)(nil),        // 9: acfl.grouping.RunningMean
-	(*ClientValue)(nil),        // 10: acfl.grouping.ClientValue
-	(*ClientShare)(nil),        // 11: acfl.grouping.ClientShare
-	(*RunningMedian)(nil),      // 12: acfl.grouping.RunningMedian
-	(*optimizer.State)(nil),    // 13: acfl.optimizer.State
-	(*aggregator.State)(nil),   // 14: acfl.aggregator.State
+	(*BoundedGain)(nil),        // 5: acfl.grouping.BoundedGain
+	(*SplitResult)(nil),        // 6: acfl.grouping.SplitResult
+	(*DiscardedRange)(nil),     // 7: acfl.grouping.DiscardedRange
+	(*StatisticsRound)(nil),    // 8: acfl.grouping.StatisticsRound
+	(*Boundary)(nil),           // 9: acfl.grouping.Boundary
+	(*RunningMean)(nil),        // 10: acfl.grouping.RunningMean
+	(*ClientValue)(nil),        // 11: acfl.grouping.ClientValue
+	(*ClientShare)(nil),        // 12: acfl.grouping.ClientShare
+	(*RunningMedian)(nil),      // 13: acfl.grouping.RunningMedian
+	(*optimizer.State)(nil),    // 14: acfl.optimizer.State
+	(*aggregator.State)(nil),   // 15: acfl.aggregator.State
 }
 var file_internal_learn_grouping_state_proto_depIdxs = []int32{
-	12, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
-	11, // 1: acfl.grouping.SeedState.centroid_clients:type_name -> acfl.grouping.ClientShare
-	13, // 2: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
-	14, // 3: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
-	9,  // 4: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
-	9,  // 5: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
-	9,  // 6: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
-	9,  // 7: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
-	9,  // 8: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
-	9,  // 9: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
-	9,  // 10: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	8,  // 11: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
-	6,  // 12: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
-	7,  // 13: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
+	13, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
+	12, // 1: acfl.grouping.SeedState.centroid_clients:type_name -> acfl.grouping.ClientShare
+	14, // 2: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
+	15, // 3: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
+	10, // 4: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
+	10, // 5: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
+	10, // 6: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
+	10, // 7: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
+	10, // 8: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
+	10, // 9: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
+	10, // 10: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
+	9,  // 11: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
+	7,  // 12: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
+	8,  // 13: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
 	4,  // 14: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
-	5,  // 15: acfl.grouping.SeedState.split_results:type_name -> acfl.grouping.SplitResult
+	6,  // 15: acfl.grouping.SeedState.split_results:type_name -> acfl.grouping.SplitResult
 	3,  // 16: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
 	2,  // 17: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
 	1,  // 18: acfl.grouping.SeedState.traffic:type_name -> acfl.grouping.Traffic
-	10, // 19: acfl.grouping.RunningMean.rows:type_name -> acfl.grouping.ClientValue
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 19: acfl.grouping.NeighborComparison.bounded_gains:type_name -> acfl.grouping.BoundedGain
+	11, // 20: acfl.grouping.RunningMean.rows:type_name -> acfl.grouping.ClientValue
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_grouping_state_proto_init() }
@@ -1335,14 +1432,14 @@ func file_internal_learn_grouping_state_proto_init() {
 		return
 	}
 	file_internal_learn_grouping_state_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_learn_grouping_state_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_learn_grouping_state_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_grouping_state_proto_rawDesc), len(file_internal_learn_grouping_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,27 +49,29 @@ func TestResultsRefuteOnlySimilarPredictions(t *testing.T) {
 	}
 }
 
-func TestGroupGivesOneResultOnceItHasTrained(t *testing.T) {
+func TestGroupGivesOneResultOnceItHasTrainedAndReplacesItByAProvenGain(t *testing.T) {
 	g := newGenerator()
 	r := newTestRound(t, g.drawSamples(90, nil), g.drawCommunity(30, 0.3))
 	age := r.config.SupportHalfLifeSeconds
 	for _, test := range []struct {
 		age, mass, gain, standardError float64
-		expectedCount                  int
-	}{{age / 8, 30, 1, 0.01, 0}, {age, 10, 1, 0.01, 0}, {age, 30, 0, 0, 0}, {age + 1, 30, 0.07, 0.01, 1}, {2 * age, 300, 1, 0.01, 1}} {
-		state := r.pool.GetSeed(2).GetState()
-		state.Optimizer.ReleasedMass = test.mass
-		state.NeighborComparison = &grouping.NeighborComparison{Neighbor: 1, MeanGain: test.gain, StandardError: test.standardError, StartedAt: test.age}
+		expectedGains                  []float64
+	}{
+		{age / 8, 30, 1, 0.01, nil}, {age, 10, 1, 0.01, nil}, {age, 30, 0, 0, nil}, {age + 1, 30, 0.03, 0.01, []float64{0.03}},
+		{2 * age, 300, 0.06, 0.01, []float64{0.03}}, {3 * age, 300, 0.08, 0.01, []float64{0.08}}, {4 * age, 300, 1, 0.01, []float64{0.08}},
+	} {
+		r.pool.GetSeed(2).GetState().NeighborComparison = newCurrentMeasurement(test.gain, test.standardError, test.age, test.mass)
 		r.runDueTests(new(float64), r.measurePairUrgency, r.testGroup)
 		r = r.applyIntents(t)
 		results := r.listResults(r.pool.GetSeed(1))
-		require.True(t, len(results) == test.expectedCount, "the results are %v after %+v", results, test)
+		isExpected := slices.EqualFunc(results, test.expectedGains, func(result *grouping.SplitResult, gain float64) bool { return result.MeasuredGain == gain })
+		require.True(t, isExpected, "the results are %v after %+v", results, test)
 	}
 	r.intents = []grouping.Intent{{Type: api.EventMerge, Group: 1, Successor: 2}}
 	r = r.applyIntents(t)
 	results := r.listResults(r.pool.GetSeed(2))
-	require.True(t, len(results) == 1 && results[0].MeasuredGain == 0.07 && results[0].PredictedGain > r.config.GroupCost,
-		"the results are %v after the merge; expected the first measurement of the trained group", results)
+	require.True(t, len(results) == 1 && results[0].MeasuredGain == 0.08 && results[0].PredictedGain > r.config.GroupCost,
+		"the results are %v after the merge; expected the one from before it", results)
 }
 
 func TestRefutedPredictionKeepsOnlyGroupWithMeasuredGain(t *testing.T) {
@@ -83,7 +85,7 @@ func TestRefutedPredictionKeepsOnlyGroupWithMeasuredGain(t *testing.T) {
 		expected api.EventType
 	}{{0.06, grouping.IntentRefit}, {0.01, api.EventMerge}} {
 		r = r.applyIntents(t)
-		r.pool.GetSeed(2).GetState().NeighborComparison = &grouping.NeighborComparison{Neighbor: 1, MeanGain: test.gain, StandardError: 0.01}
+		r.pool.GetSeed(2).GetState().NeighborComparison = newCurrentMeasurement(test.gain, 0.01, 0, 0)
 		r.testGroup(r.pool.GetSeed(2))
 		requireIntents(t, r, test.expected)
 	}

@@ -73,10 +73,11 @@ func (r *round) isFeature(host *groupSample, c candidate, clientShare float64) b
 // predict a gain for the median feature too, only a measured gain keeps such a group.
 func (r *round) findFeatureComparison(group *grouping.Seed, comparisons []comparison) *comparison {
 	clientCount := len(r.getSample(group.ID).members)
+	measuredNeighbor, _ := r.findMeasuredNeighbor(group)
 	for index, c := range comparisons {
 		host := r.getSample(c.neighbor.ID)
 		clientShare := float64(clientCount) / float64(clientCount+len(host.members))
-		needsMeasuredGain := host.feature.lossGain > r.config.GroupCost && r.findMeasuredNeighbor(group) == c.neighbor
+		needsMeasuredGain := host.feature.lossGain > r.config.GroupCost && measuredNeighbor == c.neighbor
 		if r.isFeature(host, c.candidate, clientShare) ||
 			needsMeasuredGain && r.resemblesFeature(host, c.candidate, clientShare, maxRefutedCostMultiple) {
 			return &comparisons[index]

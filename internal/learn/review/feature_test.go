@@ -11,7 +11,7 @@ func TestSmallGroupAmongFeaturesNeedsALeadOrAMeasuredGain(t *testing.T) {
 	// The group has a tenth of the clients, a squared shift of about 0.08, and so a predicted gain of about 0.16.
 	similar, fainter := medianFeature{0.07, 0.1, 0.14}, medianFeature{0.03, 0.1, 0.06}
 	newMeasurement := func(gain float64) *grouping.NeighborComparison {
-		return &grouping.NeighborComparison{Neighbor: 1, MeanGain: gain, StandardError: 0.005, StartedAt: 1e5}
+		return newCurrentMeasurement(gain, 0.005, 1e5, resultMass)
 	}
 	for name, test := range map[string]struct {
 		feature     medianFeature
@@ -31,7 +31,6 @@ func TestSmallGroupAmongFeaturesNeedsALeadOrAMeasuredGain(t *testing.T) {
 			r := newTestRound(t, g.drawSamples(270, nil), g.drawCommunity(30, 0.08))
 			group := r.pool.GetSeed(2)
 			r.getSample(1).feature, group.GetState().NeighborComparison = test.feature, test.measurement
-			group.GetState().Optimizer.ReleasedMass = resultMass
 			r.testGroup(group)
 			requireIntents(t, r, test.expected)
 		})

@@ -9,7 +9,8 @@ import (
 )
 
 // A measurement is the result of a group's clients evaluating its served model and that of its first boundary's neighbor.
-// It overrules the loss gain that signatures predict.
+// It overrules the loss gain that signatures predict. The lag of the group's model can only lower it. So any measurement
+// can keep a group, but only a current one, whose lag a trial has shown to be small, is evidence against it.
 
 // getMeasurement returns nil if group's clients have reported no comparison within retire_after_s.
 func (r *round) getMeasurement(group *grouping.Seed) *grouping.NeighborComparison {
@@ -19,10 +20,34 @@ func (r *round) getMeasurement(group *grouping.Seed) *grouping.NeighborCompariso
 	return nil
 }
 
-// isMeasuredBelow reports whether group's measured loss gain over neighbor is errorCount standard errors below cost.
+// listCurrentGains returns the latest bounded gains of group, back to the last whose lag exceeded group_cost. A small group
+// always has some lag. A trial explores one direction, so a large lag can be any multiple of its estimate.
+func (r *round) listCurrentGains(group *grouping.Seed) []*grouping.BoundedGain {
+	gains := r.getMeasurement(group).GetBoundedGains()
+	for index, gain := range slices.Backward(gains) {
+		if gain.Lag > r.config.GroupCost*getLossScale(group) {
+			return gains[index+1:]
+		}
+	}
+	return gains
+}
+
+// isMeasuredBelow reports whether group's last measured loss gain over neighbor is errorCount standard errors below cost,
+// and its bounded gains are below cost even without their lag.
 func (r *round) isMeasuredBelow(group, neighbor *grouping.Seed, cost, errorCount float64) bool {
-	measurement := r.getMeasurement(group)
-	return measurement.GetNeighbor() == neighbor.ID && measurement.MeanGain+errorCount*measurement.StandardError <= cost*getLossScale(group)
+	measurement, limit := r.getMeasurement(group), cost*getLossScale(group)
+	if measurement.GetNeighbor() != neighbor.ID || measurement.MeanGain+errorCount*measurement.StandardError > limit {
+		return false
+	}
+	exceedsLimit := func(gain *grouping.BoundedGain) bool { return gain.MeanGain+gain.Lag > limit }
+	// The smaller of two initial groups of one community always lags. A young group has no gain to lose yet.
+	return !hasPassedTest(group) ||
+		(len(measurement.BoundedGains) > 0 || r.isYoung(group)) && !slices.ContainsFunc(measurement.BoundedGains, exceedsLimit)
+}
+
+// isYoung reports whether group's last measurement began within one half-life of support after its creation.
+func (r *round) isYoung(group *grouping.Seed) bool {
+	return group.GetState().NeighborComparison.GetStartedAt()-group.GetState().CreatedAt < r.config.SupportHalfLifeSeconds
 }
 
 // getLossScale returns the factor of a cost for a measured loss gain. For a loss below 1 the cost is relative to the loss,
@@ -41,9 +66,10 @@ func (r *round) canMerge(group, successor *grouping.Seed, cost float64) bool {
 
 // findMeasuredFailure returns the comparison with the neighbor whose model serves group's clients about as well as their own, or nil.
 // A child starts with its parent's model, so it first trains for one half-life of support and on a mass of centroid_memory.
+// This overrules the signatures, so it takes several current measurements.
 func (r *round) findMeasuredFailure(group *grouping.Seed, comparisons []comparison) *comparison {
-	state := group.GetState()
-	isTrained := state.NeighborComparison.GetStartedAt()-state.CreatedAt >= r.config.SupportHalfLifeSeconds && state.CentroidMass >= r.config.CentroidMemory
+	isTrained := !r.isYoung(group) && group.GetState().CentroidMass >= r.config.CentroidMemory &&
+		len(r.listCurrentGains(group)) == grouping.BoundedGainCount
 	cost := mergeCostShare * r.config.GroupCost
 	for _, c := range comparisons {
 		if isTrained && r.isMeasuredBelow(group, c.neighbor, cost, conclusiveErrors) {

@@ -25,6 +25,9 @@ type member struct {
 	remainder      []byte
 	remainderScale float32
 	seenAt         float64
+	// signedAt is the time at which the client last computed the signature, and changedAt the time at which it
+	// first did. changedAt is 0 if the client has had no other signature.
+	signedAt, changedAt float64
 	// logDistance is the logarithm of the squared distance from the winner when the member last competed,
 	// and meanLogDistance the mean of the group's clients with about the same exampleCount at that time.
 	logDistance, meanLogDistance float64

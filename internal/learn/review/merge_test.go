@@ -148,7 +148,7 @@ func TestTrainedGroupWithoutMeasuredGainIsMergedAndNotSplitAgain(t *testing.T) {
 		{halfLife, memory, 0.015, grouping.IntentRefit}, {halfLife, memory, 0.005, api.EventMerge},
 	} {
 		r.intents, state.CentroidMass = nil, test.mass
-		state.NeighborComparison = &grouping.NeighborComparison{Neighbor: 1, MeanGain: test.gain, StandardError: 0.004, StartedAt: test.age}
+		state.NeighborComparison = newCurrentMeasurement(test.gain, 0.004, test.age, test.mass)
 		r.testGroup(r.pool.GetSeed(2))
 		requireIntents(t, r, test.expected)
 	}

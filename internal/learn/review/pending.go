@@ -43,6 +43,12 @@ type pendingSplit struct {
 	// The members last grew by searchGrowth at extendedAt, to extendedCount.
 	extendedAt    float64
 	extendedCount int
+	// outdatedSide, unless nil, postpones the tests until it is confirmed.
+	outdatedSide *outdatedSide
+}
+
+func (p *pendingSplit) isInside(sample *Sample) bool {
+	return computeMargin(p.fit, sample.Signature)+p.fit.Boundary.LogPrior*float64(sample.SquaredDistance) > 0
 }
 
 func (p *pendingSplit) estimateShare() float64 {
@@ -73,11 +79,16 @@ func (p *pendingSplit) findClient(client grouping.ClientKey) int {
 // collectMember offers m, whose report is sample, to the pending splits of its group.
 func (r *Reviewer) collectMember(m *member, sample *Sample) {
 	for _, p := range r.pendingSplits {
+		if p.parent == sample.Group && p.outdatedSide != nil {
+			if p.outdatedSide.addReport(m, p.isInside(sample)); p.outdatedSide.isConfirmed() {
+				p.outdatedSide = nil
+			}
+		}
 		if p.parent != sample.Group || len(p.members) >= min(p.testSize, r.getPendingLimit()) {
 			continue
 		}
 		p.reportCount++
-		if computeMargin(p.fit, sample.Signature)+p.fit.Boundary.LogPrior*float64(sample.SquaredDistance) <= 0 {
+		if !p.isInside(sample) {
 			continue
 		}
 		p.insideCount++
@@ -110,6 +121,7 @@ func (r *round) addPendingSplit(parent *grouping.Seed, found candidate) {
 	p := &pendingSplit{
 		parent: parent.ID, extendedAt: r.lastSeenAt, extendedCount: len(inside), searchSeparation: found.leastSeparation,
 		insideCount: float64(len(inside)), reportCount: float64(len(inside) + len(excludeMembers(r.getSample(parent.ID).members, inside))),
+		outdatedSide: findOutdatedSide(found),
 	}
 	p.setCandidate(found, r.config)
 	r.pendingSplits = append(r.pendingSplits, p)
@@ -139,6 +151,9 @@ func (r *round) reviewPendingSplits() {
 
 // testPendingSplit reports whether p is decided.
 func (r *round) testPendingSplit(parent *grouping.Seed, p *pendingSplit) (isDecided bool) {
+	if p.outdatedSide != nil {
+		return p.outdatedSide.hasMoved()
+	}
 	sample := r.getSample(parent.ID)
 	hasAllClients := r.isComplete(sample) && (p.repeatCount >= min(maxRepeatCount, len(p.members)) || r.now-p.extendedAt > pendingIdleSeconds)
 	isFinal := hasAllClients || p.repeatCount >= maxRepeatCount || len(p.members) >= r.getPendingLimit()

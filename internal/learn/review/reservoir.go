@@ -187,6 +187,7 @@ func (r *reservoir) isValidSignature(signature []float32) bool {
 func (r *reservoir) addSample(sample *Sample, arrivedAt, seenAt float64) *member {
 	values, scale := quantizeSignature(sample.Signature)
 	m, isKnown := r.members[sample.Client]
+	signedAt := seenAt - float64(sample.StalenessSeconds)
 	if !isKnown || m.scale != scale || !slices.Equal(m.values, values) {
 		if isKnown {
 			if arrivedAt = m.arrivedAt; m.group != sample.Group {
@@ -195,9 +196,12 @@ func (r *reservoir) addSample(sample *Sample, arrivedAt, seenAt float64) *member
 			r.removeMember(m)
 		}
 		m = &member{client: sample.Client, values: values, scale: scale, arrivedAt: arrivedAt}
-		m.addRemainder(sample, r.buffer)
+		// The sample may have evicted the earlier signature of a returning client.
+		if m.addRemainder(sample, r.buffer); isKnown || arrivedAt == 0 && sample.Balance != 0 {
+			m.changedAt = signedAt
+		}
 	}
-	m.seenAt, m.exampleCount, m.hasCompeted = seenAt, sample.ExampleCount, false
+	m.seenAt, m.signedAt, m.exampleCount, m.hasCompeted = seenAt, signedAt, sample.ExampleCount, false
 	r.getSample(sample.Group).addDistance(sample.SquaredDistance, m.exampleCount)
 	r.storeMember(m, sample.Outcome)
 	r.evictionRate *= 1 - 1.0/runningMeanMemory

@@ -38,7 +38,7 @@ func (r *round) searchGroup(group *grouping.Seed) {
 		inside := found.listInside()
 		switch {
 		case isMostlyWithin(inside, decided) || r.isPending(found):
-		case !r.isComplete(sample) || !found.isConclusive(r.config):
+		case !r.isComplete(sample) || !found.isConclusive(r.config) || findOutdatedSide(found) != nil:
 			r.addPendingSplit(group, found)
 		default:
 			r.proposeSplit(group, found, r.measureSampledShare(group, found))

@@ -1,0 +1,60 @@
+package review
+
+import (
+	"slices"
+
+	"github.com/acfl/acfl/internal/learn/grouping"
+)
+
+// When a whole community drifts, the clients that have reported since differ from the outdated signatures of the others,
+// as a dialect would. Only later reports tell the two apart, so such a split stays pending until then.
+
+// outdatedSide is a side of a partition that has hardly reported since most of the other side changed their signatures.
+type outdatedSide struct {
+	isInside bool
+	clients  []grouping.ClientKey
+	// changedAt is the median time of those changes.
+	changedAt float64
+	// confirmingClients have since reported on this side, and movedClients are those of clients that have reported on the other.
+	confirmingClients, movedClients map[grouping.ClientKey]bool
+}
+
+// findOutdatedSide returns nil if both sides of found are current.
+func findOutdatedSide(found candidate) *outdatedSide {
+	inside := found.listInside()
+	sides := [2][]*member{excludeMembers(found.cohort.members, inside), inside}
+	for index, members := range sides {
+		var changeTimes []float64
+		for _, m := range sides[1-index] {
+			changeTimes = append(changeTimes, m.changedAt)
+		}
+		side := &outdatedSide{
+			isInside: index == 1, changedAt: grouping.ComputeMedian(changeTimes),
+			confirmingClients: map[grouping.ClientKey]bool{}, movedClients: map[grouping.ClientKey]bool{},
+		}
+		for _, m := range members {
+			side.clients = append(side.clients, m.client)
+			side.addReport(m, side.isInside)
+		}
+		if side.changedAt > 0 && !side.isConfirmed() {
+			return side
+		}
+	}
+	return nil
+}
+
+// addReport counts the last report of m, which lies inside the partition's boundary or not.
+func (s *outdatedSide) addReport(m *member, isInside bool) {
+	switch {
+	case m.signedAt <= s.changedAt || s.isConfirmed() || s.hasMoved():
+	case isInside == s.isInside:
+		s.confirmingClients[m.client] = true
+	case slices.Contains(s.clients, m.client):
+		s.movedClients[m.client] = true
+	}
+}
+
+func (s *outdatedSide) isConfirmed() bool { return len(s.confirmingClients) >= minSideClients }
+
+// hasMoved reports whether the side's clients follow the others.
+func (s *outdatedSide) hasMoved() bool { return len(s.movedClients) >= minSideClients }

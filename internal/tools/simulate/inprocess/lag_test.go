@@ -1,0 +1,159 @@
+package inprocess
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/tools/simulate"
+)
+
+const dialectDistance = 0.4
+
+// moveOptima shifts the data of all communities in the same way.
+func moveOptima(shift []float32, communities ...*fleetCommunity) {
+	for _, community := range communities {
+		tensor.Axpy(1, shift, community.optimum)
+		for _, device := range community.devices {
+			device.Signature = device.computeGradient(make([]float32, fleetParameterCount), device.trainingOffset)
+		}
+	}
+}
+
+// schedule says when the dialects of runLaggingDialects report. The language reports in every hour.
+type schedule struct {
+	// The dialects report in the first activeHours of a day, each device with that probability in an hour.
+	activeHours int
+	probability float64
+	// Their updates are applied heldHours after their loss reports.
+	heldHours int
+	// Their releases are paused during the second day.
+	isPaused bool
+	// dialectUpdatesPerHour, unless 0, is pacing.max_group_updates_per_hour for the dialects, whose devices then ask first.
+	dialectUpdatesPerHour float64
+}
+
+// runLaggingDialects gives each of five young dialects a group beside a language, and then runs three days in which
+// the data of all drifts. It fails if a group ends, or if a later dialect gets none.
+func runLaggingDialects(t *testing.T, s schedule, isTrained bool) {
+	f := newDecidingFleet(t)
+	if isTrained {
+		f.editConfig(func(config *grouping.Config) { config.CentroidMemory = 20 })
+	}
+	language := f.addCommunity(f.drawPoint(nil, 1), 120, 120)
+	f.trainUntilGrouped(language)
+	var dialects []*fleetCommunity
+	for range 5 {
+		dialects = append(dialects, f.addCommunity(f.drawPoint(language.optimum, dialectDistance), 20, 20))
+	}
+	all := append([]*fleetCommunity{language}, dialects...)
+	f.runRounds(4, 1, all...)
+	require.True(t, len(f.backend.state.Groups) == len(all), "there are %d groups at first; expected %d", len(f.backend.state.Groups), len(all))
+	groups, eventCount, held := f.listGroups(all), len(f.backend.events), map[int][]simulate.Upload{}
+	f.backend.options.Pacing.MaxGroupUpdatesPerHour = s.dialectUpdatesPerHour
+	var shift []float32
+	for hour := 4; hour < 4*24; hour++ {
+		if hour%24 == 4 {
+			shift = f.drawPoint(nil, 1.1*dialectDistance/24)
+		}
+		if operation, isDue := map[int]api.EventType{24: api.EventPause, 48: api.EventResume}[hour]; isDue && s.isPaused {
+			for _, dialect := range dialects {
+				require.Value(f.backend.Operate(t.Context(), api.Operation{Type: operation, Group: f.findGroup(dialect)}))
+			}
+		}
+		moveOptima(shift, all...)
+		for _, index := range f.random.Perm(len(language.devices))[:40] {
+			held[hour] = append(held[hour], f.prepareUpload(language.devices[index]))
+		}
+		for _, dialect := range dialects {
+			for _, device := range dialect.devices {
+				if hour%24 < s.activeHours && f.random.Float64() < s.probability && (s.dialectUpdatesPerHour == 0 || f.isInvited(device)) {
+					held[hour+s.heldHours] = append(held[hour+s.heldHours], f.prepareUpload(device))
+				}
+			}
+		}
+		for _, upload := range held[hour] {
+			require.NoError(t, f.backend.Upload(t.Context(), upload))
+		}
+		f.flushEpoch(1)
+	}
+	for _, event := range f.backend.events[eventCount:] {
+		require.True(t, event.Successor == 0 || !slices.Contains(groups, event.Group),
+			"group %d has ended at hour %.0f: %s", event.Group, event.TaskTimeSeconds/secondsPerHour, event.Evidence)
+	}
+	require.True(t, slices.Equal(f.listGroups(all), groups), "the communities have moved from the groups %v to %v", groups, f.listGroups(all))
+	late := f.addCommunity(f.drawPoint(language.optimum, dialectDistance), 20, 20)
+	f.runRounds(4, 1, append(all, late)...)
+	require.True(t, f.findGroup(late) != f.findGroup(language), "a later dialect gets no group")
+}
+
+func (f *fleet) listGroups(communities []*fleetCommunity) (groups []uint64) {
+	for _, community := range communities {
+		groups = append(groups, f.findGroup(community))
+	}
+	return groups
+}
+
+func (f *fleet) isInvited(device *fleetDevice) bool {
+	checkIn := device.CheckIn
+	checkIn.AtSeconds = f.backend.state.TaskTime + secondsPerHour*f.random.Float64()
+	return require.Value(f.backend.Ask(f.t.Context(), checkIn)).Deferral == ""
+}
+
+func TestDialectsKeepTheirGroupsWhateverTheirLag(t *testing.T) {
+	for name, s := range map[string]schedule{
+		"any hour":      {activeHours: 24, probability: 0.2},
+		"nightly":       {activeHours: 4, probability: 0.8},
+		"sparse nights": {activeHours: 2, probability: 0.4},
+		"held updates":  {activeHours: 4, probability: 0.8, heldHours: 3},
+		"pause":         {activeHours: 24, probability: 0.2, isPaused: true},
+		"rate limit":    {activeHours: 24, probability: 0.2, dialectUpdatesPerHour: 0.5},
+	} {
+		// A group with a full centroid counts as trained, and its own measurements can then end it.
+		for _, isTrained := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, trained %t", name, isTrained), func(t *testing.T) {
+				t.Parallel()
+				runLaggingDialects(t, s, isTrained)
+			})
+		}
+	}
+}
+
+func TestCommunityThatDriftsAsAWholeKeepsItsGroup(t *testing.T) {
+	for _, returningCount := range []int{1, 3, 6, 12} {
+		t.Run(fmt.Sprintf("%d clients an epoch", returningCount), func(t *testing.T) {
+			t.Parallel()
+			f := newDecidingFleet(t)
+			other, community := f.addCommunity(f.drawPoint(nil, 1), 60, 60), f.addCommunity(f.drawPoint(nil, 1), 40, 40)
+			f.trainUntilGrouped(other, community)
+			f.runRounds(4, 6, other, community)
+			group, eventCount := f.findGroup(community), len(f.backend.events)
+			moveOptima(f.drawPoint(nil, 0.4), community)
+			for devices := range slices.Chunk(slices.Repeat(community.devices, 3), returningCount) {
+				for _, device := range append(slices.Clone(devices), other.devices[f.random.IntN(len(other.devices))]) {
+					require.NoError(t, f.backend.Upload(t.Context(), f.prepareUpload(device)))
+				}
+				f.flushEpoch(1)
+			}
+			require.True(t, f.findGroup(community) == group && len(f.backend.events) == eventCount,
+				"the community of group %d is in group %d after the events %+v", group, f.findGroup(community), f.backend.events[eventCount:])
+		})
+	}
+}
+
+func TestClientsThatDriftApartAreSplitOnceTheOthersReport(t *testing.T) {
+	t.Parallel()
+	f := newDecidingFleet(t)
+	language := f.addCommunity(f.drawPoint(nil, 1), 60, 60)
+	dialect := f.addCommunity(slices.Clone(language.optimum), 20, 20)
+	f.runRounds(12, 6, language, dialect)
+	require.True(t, len(f.backend.state.Groups) == 1, "one community has %d groups", len(f.backend.state.Groups))
+	moveOptima(f.drawPoint(nil, dialectDistance), dialect)
+	f.runRounds(2, 2, dialect)
+	f.runRounds(1, 2, language)
+	require.True(t, f.findGroup(dialect) != f.findGroup(language), "the dialect has no group")
+}
