@@ -77,6 +77,7 @@ func TestClusterInvitesOrDefersEachClient(t *testing.T) {
 	c.requireDeferral(dave.sendAsk(), api.DeferralQuota)
 
 	c.requireOutput("operator", "settings", "set", "quota.max_updates_per_second=0", "quota.max_check_ins_per_second=0.001")
+	c.requireOutput("GROUP", "groups") // The quota applies once the node has loaded this version.
 	invitation := bob.sendAsk().Header.Get(api.HeaderInvitation)
 	var problem api.Problem
 	if require.NoError(t, json.Unmarshal(bob.sendAsk().body, &problem)); problem.Code != api.CodeRateLimited ||
