@@ -150,7 +150,7 @@ func printHistory(output io.Writer, history api.GroupHistory) {
 			formatEstimate(sample.WorseThanLocalShare), formatFailures(sample.FailureShares), formatMetricCells(names, sample.Metrics))
 	}
 	if history.RestoredAs.ID != 0 {
-		fmt.Fprintf(output, "Group %s has ended, and was restored as group %s\n", history.Group, history.RestoredAs)
+		fmt.Fprintf(output, "Group %s ended and was restored, and its clients are now in group %s\n", history.Group, history.RestoredAs)
 	} else if history.Successor.ID != 0 {
 		fmt.Fprintf(output, "Group %s is now part of group %s\n", history.Group, history.Successor)
 	}

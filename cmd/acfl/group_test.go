@@ -49,7 +49,7 @@ func TestNamesFollowMergesAndRollbacks(t *testing.T) {
 	rollback := queryCluster[api.Event](c, "group", "rollback", 2, "--to-version", findMergeCheckpoint(c, 1))
 	restored := queryCluster[api.EventList](c, "events", "--after", rollback.Sequence).Events[0].Child
 	c.requireNames(map[string]string{fmt.Sprint(restored): "Scots"})
-	c.requireOutput(fmt.Sprintf("was restored as group %d (Scots)", restored), "group", "history", 1)
+	c.requireOutput(fmt.Sprintf("was restored, and its clients are now in group %d (Scots)", restored), "group", "history", 1)
 	c.requireOutput("restored group 1 (Scots) as group", "events", "--group", 1)
 
 	// A successor keeps its own name, and a rollback takes no name from an unrelated group.

@@ -36,6 +36,27 @@ func TestPageDescribesGroupsCorrectly(t *testing.T) {
 			let alarmCount = 0;
 			module.addReleaseAlarms([{id: 1, release: {state: "held", reset_count: 0}}], () => alarmCount++);
 			return "alarms " + alarmCount`, "alarms", "alarms 0"},
+		"a paused group diverges": {"release.js", `
+			const alarm = document.createElement("p");
+			module.addReleaseAlarms([{id: 1, release: {state: "paused", reset_count: 1}}], (severity, ...parts) => alarm.append(...parts));
+			return alarm.textContent`, "Releases are paused", "Candidates diverge in 1 of 1"},
+		"most rounds fail": {"release.js", `
+			const alarm = document.createElement("p");
+			const groups = [0.3, 0.1].map((share, id) => ({id, release: {}, failure_shares: {training: share, evaluation: share}}));
+			module.addReleaseAlarms(groups, (severity, ...parts) => alarm.append(...parts));
+			return "attention " + groups.map(module.needsAttention) + " " + alarm.textContent`,
+			"attention", "true,false Most rounds fail in 1 of 2"},
+		"a group has returned": {"group.js", `
+			const part = {child: 7, labels: [{id: 44}, {id: 7}], evidence: {restored_group: 48}};
+			module.renderGroupPage({id: 7, history: {group: {id: 7}, samples: [], releases: []}, events: [{description: "", parts: [part]}]}, []);
+			return document.querySelector("#group-state").textContent`, "Live", "restored from group 48"},
+		"a reachable node waits for another": {"health.js", `
+			const members = [{node_id: 1}, {node_id: 2, reachable: true}, {node_id: 3, reachable: true, unavailable_reason: "it waits for node 1"}];
+			const status = {node_id: 2, members: members.map((member) => ({...member, voter: true})), alarms: []};
+			module.renderHeader(status, false);
+			module.renderAlarms({status}, {});
+			return document.querySelector("#nodes").textContent + document.querySelector("#alarms .warning:last-child").textContent`,
+			"node 1 unreachable", "node 3 unavailableNode 3 is not serving: it waits for node 1."},
 		"a repairing node is no error": {"health.js", `
 			return "classes " + [["repairing", false], ["repairing", true], ["recovering", false]].map(([state, isNodeDown]) => {
 				module.renderHeader({node_id: 1, state, members: []}, isNodeDown);

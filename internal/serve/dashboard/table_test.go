@@ -63,3 +63,28 @@ func TestOverviewKeepsItsScrollPositions(t *testing.T) {
 	p.runScript(`history.back()`)
 	p.waitForScript(`[scrollY, document.querySelector("#groups").closest(".scroll").scrollTop].map(String)`, "200", "900")
 }
+
+func TestTableShowsThreeMetricsWithoutClipping(t *testing.T) {
+	t.Parallel()
+	group := testGroups.Groups[1]
+	group.Name, group.Metrics = "Swiss German", map[string]api.MetricSummary{}
+	for _, name := range []string{"top_1_accuracy", "top_3_accuracy", "keystroke_savings"} {
+		group.Metrics[name] = api.MetricSummary{Mean: 0.123}
+	}
+	p := openPage(t, (&fakeNode{groups: api.GroupList{Groups: []api.Group{group}}}).startServer(t))
+	p.waitForCount("th.metric", 3)
+	p.expectReadableLayout()
+}
+
+func TestFailedRenameIsNotReportedOnAnotherGroup(t *testing.T) {
+	t.Parallel()
+	p := openPage(t, (&fakeNode{groups: testGroups}).startServer(t))
+	p.waitForCount("#groups tr", 2)
+	p.runScript(`import("./rename.js").then(async ({ submitRename }) => {
+		const result = submitRename(9, false);
+		location.hash = "#group/3";
+		await result;
+		window.renameError = "error:" + document.querySelector("#rename-error").textContent;
+	}); true`)
+	p.waitForScript(`[window.renameError ?? ""]`, "error:")
+}

@@ -68,8 +68,8 @@ func testRestoredClients(t *testing.T, executable string) {
 	restored := require.Value(c.admin.GetGroupHistory(t.Context(), 2)).RestoredAs
 	p := c.openPage(1)
 	p.setHash("#group/1")
-	p.waitForMatch("#group-state", "^Merged, then restored as group "+restored.FormatID()+" ")
+	p.waitForMatch("#group-state", "^Merged, then restored; its clients are now served by group "+restored.FormatID()+" ")
 	c.applyOperation(api.Operation{Type: api.EventUnpin, Group: restored.ID})
 	c.applyOperation(api.Operation{Type: api.EventMerge, Group: restored.ID, Successor: 4})
-	p.waitForMatch("#group-state", "^Merged, then restored as group 4 ")
+	p.waitForMatch("#group-state", "^Merged, then restored; its clients are now served by group 4 ")
 }

@@ -108,6 +108,7 @@ func (s *Server) listOtherRoutes() []route {
 		// The dashboard's files are static; the page calls the API with the operator's token.
 		{"dashboard", "GET " + dashboard.Path, nil, adaptHandler(dashboard.NewHandler())},
 		{"dashboard", "GET /{$}", nil, adaptHandler(http.RedirectHandler(dashboard.Path, http.StatusFound))},
+		{"dashboard", "GET " + path.Clean(dashboard.Path), nil, redirectToDashboard},
 		{"unknown", fallbackPattern, nil, s.refuseUnknownRoute},
 	}
 	if s.options.EnableProfiling {
@@ -170,8 +171,14 @@ func selectTask(request *http.Request) {
 
 // isFinalPath reports whether the mux serves escapedPath without a redirect.
 func isFinalPath(escapedPath string) bool {
-	return escapedPath == dashboard.Path ||
-		escapedPath == path.Clean(escapedPath) && escapedPath != "/" && escapedPath+"/" != dashboard.Path
+	return escapedPath == dashboard.Path || escapedPath == path.Clean(escapedPath) && escapedPath != "/"
+}
+
+// redirectToDashboard uses a relative URL, which keeps the base path of a task.
+func redirectToDashboard(e *exchange) error {
+	e.Header().Set("Location", path.Base(dashboard.Path)+"/")
+	e.WriteHeader(http.StatusFound)
+	return nil
 }
 
 func refuseUnknownPath(e *exchange) error {

@@ -192,8 +192,14 @@ func TestProfilesNeedAnAdminAndStaticPagesNoToken(t *testing.T) {
 }
 
 func TestRootRedirectsToDashboard(t *testing.T) {
-	r := startServer(t, &fakeCoordinator{}, nil).sendRequest("GET /", nil)
+	f := startServer(t, &fakeCoordinator{}, nil)
+	r := f.sendRequest("GET /", nil)
 	if location := r.header.Get("Location"); r.status != http.StatusFound || location != "/dashboard/" {
 		t.Errorf("got status %d and Location %q, expected a redirect to /dashboard/", r.status, location)
+	}
+	for _, path := range []string{"/dashboard", "/tasks/trial/dashboard"} {
+		if r := f.sendRequest("GET "+path, nil); r.status != http.StatusFound || r.header.Get("Location") != "dashboard/" {
+			t.Errorf("%s got status %d and the header %v, expected a redirect to dashboard/", path, r.status, r.header)
+		}
 	}
 }

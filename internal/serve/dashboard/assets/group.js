@@ -31,14 +31,22 @@ export function renderGroupPage(selection, groups) {
 function describeState({ id, history, events }, group) {
   const origin = events.flatMap((event) => event.parts ?? [event]).find((event) => event.child === id);
   const ending = events.some((event) => event.group === id && event.type === "merge") ? "Merged" : "Retired";
-  const outcome = history.restored_as ? ", then restored as group " : "; its clients are now served by group ";
+  const outcome = `${history.restored_as ? ", then restored" : ""}; its clients are now served by group `;
   return [
     ...history.successor ? [ending, outcome, createGroupLink(history.restored_as ?? history.successor)] : [group?.pinned ? "Live, pinned" : "Live"],
-    ...origin ? [" · split from group ", createGroupLink(origin.labels[0])] : [" · an initial seed"],
+    ...describeOrigin(origin),
     group?.transition ? ` · in transition: ${group.transition.migrated_client_count} of ${group.transition.required_client_count} required clients have migrated` : "",
     ...(group?.locales ?? []).map(({ locale, share }) => ` · ${locale} ${formatPercent(share)}`),
     history.group.short_id ? ` · full ID ${id}` : "",
   ];
+}
+
+// split is the event that created the group, if any.
+function describeOrigin(split) {
+  if (!split) return [" · an initial seed"];
+  const id = split.evidence?.restored_group;
+  if (!id) return [" · split from group ", createGroupLink(split.labels[0])];
+  return [" · restored from group ", createGroupLink(split.labels.find((label) => label.id === id) ?? { id })];
 }
 
 function createTiles({ group, share }) {

@@ -21,6 +21,7 @@ export function renderHeader(status, isNodeDown) {
 function getRole(member, status, isNodeDown) {
   if (isNodeDown) return member.node_id === status.node_id ? "unreachable" : "unknown";
   if (!member.reachable) return "unreachable";
+  if (member.unavailable_reason) return "unavailable";
   if (member.node_id === status.leader_id) return "leader";
   return member.voter ? "follower" : "learner";
 }
@@ -65,6 +66,9 @@ function addNodeAlarms(status, addAlarm) {
   if (unreachable.length > 0) {
     const subject = unreachable.length === 1 ? `Node ${unreachable[0]} is` : `Nodes ${unreachable.join(", ")} are`;
     addAlarm("warning", `${subject} unreachable.`, reachableCount < majority ? "" : quorum);
+  }
+  for (const { node_id: id, reachable, unavailable_reason: reason } of status.members) {
+    if (reachable && reason && id !== status.node_id) addAlarm("warning", `Node ${id} is not serving:`, `${reason}.`);
   }
   for (const alarm of status.alarms) addAlarm("error", "Alarm:", alarm);
 }

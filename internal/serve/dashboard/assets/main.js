@@ -73,9 +73,16 @@ function renderPage() {
   getElement("older-events").hidden = !(events[0]?.sequence > 1);
 }
 
+// If a majority is reachable and has no leader, only the other nodes know why.
+function requestStatus() {
+  const { leader_id: leader, members = [] } = cluster.status ?? {};
+  const isLeaderless = !leader && 2 * members.filter((member) => member.reachable).length > members.length;
+  return requestJson(isLeaderless ? "/v1/status?probe_members=true" : "/v1/status");
+}
+
 async function refreshCluster() {
   // The status and the metrics are the node's own, so they stay current without a quorum.
-  const [status, metrics] = await Promise.all([requestJson("/v1/status"), requestPath("/metrics").then((reply) => reply.text())]);
+  const [status, metrics] = await Promise.all([requestStatus(), requestPath("/metrics").then((reply) => reply.text())]);
   taskError = null;
   if (!cluster.isSameTask(status)) cluster = new ClusterData();
   cluster.addReading(status, parseMetrics(metrics));
@@ -96,7 +103,7 @@ async function refreshTasks() {
 }
 
 function requestToken(error) {
-  const cause = error.status === 403 ? "That is a client's token." : "This cluster does not accept that token.";
+  const cause = error.status === 403 ? "That is a client's token or the backup token." : "This cluster does not accept that token.";
   getElement("sign-in-error").textContent = sessionStorage.getItem(TOKEN_KEY) ? `${cause} Enter the content of operator/viewer-token or operator/admin-token.` : "";
   sessionStorage.removeItem(TOKEN_KEY);
   [cluster, errors, isSignInRequired] = [new ClusterData(), {}, true];

@@ -5,20 +5,24 @@ import { formatNumber, formatPercent, formatStatistic } from "./format.js";
 import { formatCommand } from "./task.js";
 
 const MAX_LINK_COUNT = 8;
-// The share of clients worse off than with local training that is shown as a problem.
-const MAX_HEALTHY_WORSE_SHARE = 0.5;
+// The share of clients worse off than with local training, or of failed rounds, that is shown as a problem.
+const MAX_HEALTHY_SHARE = 0.5;
 
 // A group that has converged is held too, and needs nothing.
 function isDiverging({ release }) {
-  return release.state === "held" && release.reset_count > 0;
+  return release.reset_count > 0;
+}
+
+function isFailing(group) {
+  return Object.values(group.failure_shares ?? {}).reduce((sum, share) => sum + share, 0) > MAX_HEALTHY_SHARE;
 }
 
 export function isWorseThanLocal(group) {
-  return group.worse_than_local_share > MAX_HEALTHY_WORSE_SHARE;
+  return group.worse_than_local_share > MAX_HEALTHY_SHARE;
 }
 
 export function needsAttention(group) {
-  return isDiverging(group) || Boolean(group.release.approvable) || isWorseThanLocal(group);
+  return isDiverging(group) || isFailing(group) || Boolean(group.release.approvable) || isWorseThanLocal(group);
 }
 
 export function addReleaseAlarms(groups, addAlarm) {
@@ -31,6 +35,7 @@ export function addReleaseAlarms(groups, addAlarm) {
   const paused = groups.filter(({ release }) => release.state === "paused");
   addGroupAlarm("error", "Candidates diverge", groups.filter(isDiverging),
     "Clients keep the last checked model. Check recent changes to client_config and to the clients' training.");
+  addGroupAlarm("error", "Most rounds fail", groups.filter(isFailing), "Each group's page has the reasons.");
   addGroupAlarm("warning", "A model awaits approval", paused.filter(({ release }) => release.approvable),
     `Serve it with "${formatCommand("release approve --group GROUP")}".`);
   addGroupAlarm("warning", "Releases are paused", paused, `They continue after "${formatCommand("release resume")}".`);

@@ -11,15 +11,15 @@ export function resetRenameForm() {
 // After a viewer's token is refused, the form asks for an admin token. That token is used once, and is not stored.
 export async function submitRename(group, isRemoval) {
   const [fields, tokenInput] = [getElement("rename-fields"), getElement("admin-token")];
-  fields.disabled = true;
-  try {
-    await sendOperation({ type: "rename", group, name: isRemoval ? "" : getElement("name").value.trim() }, tokenInput.value.trim());
-    resetRenameForm();
-  } catch (error) {
-    if (error.isTokenRefused) tokenInput.hidden = false;
-    getElement("rename-error").textContent = describeFailure(error, tokenInput.value !== "");
-  }
+  const [token, submittedHash] = [tokenInput.value.trim(), location.hash];
+  [tokenInput.value, fields.disabled] = ["", true];
+  const operation = { type: "rename", group, name: isRemoval ? "" : getElement("name").value.trim() };
+  const error = await sendOperation(operation, token).then(() => null, (reason) => reason);
   fields.disabled = false;
+  if (location.hash !== submittedHash) return; // The form now belongs to another group.
+  if (!error) return resetRenameForm();
+  if (error.isTokenRefused) tokenInput.hidden = false;
+  getElement("rename-error").textContent = describeFailure(error, token !== "");
 }
 
 function describeFailure(error, hasEnteredToken) {

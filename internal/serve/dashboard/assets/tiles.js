@@ -28,7 +28,7 @@ export function renderTiles(readings, groups) {
 
 function createAttentionTile(groups) {
   const groupCount = groups?.filter(needsAttention).length;
-  return createTile("Need attention", formatNumber(groupCount), "groups that diverge, await approval or trail local training ",
+  return createTile("Need attention", formatNumber(groupCount), "groups that diverge, fail, await approval or trail local training ",
     groupCount > 0 ? createHtml("button", { id: "list-attention", class: "plain" }, "List them") : "");
 }
 
