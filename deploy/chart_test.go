@@ -111,3 +111,32 @@ func TestChartContainersFormAClusterThatIsBackedUpAndSurvivesALostVolume(t *test
 	output = requireSuccess(t, runner.executable, "backups", runner.getClaimDirectory("backups"), "--verify")
 	require.True(t, strings.Contains(output, api.DefaultTaskName), "the destination lacks the task:\n%s", output)
 }
+
+// A ResourceQuota refuses a pod unless each of its containers has every request and limit that the quota counts.
+func TestEveryContainerHasRequestsAndLimits(t *testing.T) {
+	const bucket = "backup.destination=s3://b,backup.environmentSecret=s3"
+	for values, limitCount := range map[string]int{
+		bucket: 1, bucket + ",jobResources=null": 1, bucket + ",resources.limits.cpu=4,jobResources.limits.cpu=1": 2,
+	} {
+		for _, o := range renderChart(t, values) {
+			for _, c := range slices.Concat(o.getPod().InitContainers, o.getPod().Containers) {
+				require.True(t, len(c.Resources.Requests) == 2 && len(c.Resources.Limits) == limitCount,
+					"with %s, a container of %s has the resources %v", values, o.Metadata.Name, c.Resources)
+			}
+		}
+	}
+}
+
+func TestChartAcceptsEmptyValuesAndTheConditionOfAParent(t *testing.T) {
+	const empty = "nodeSelector=null,tolerations=null,imagePullSecrets=null,service=null,networkPolicy=null,serviceMonitor=null,storage.className=null"
+	for _, values := range []string{empty + ",zones=null,backup=null,enabled=true", empty + ",zones={a,b,c,d}"} {
+		objects := renderChart(t, values)
+		findObject(t, objects, "NetworkPolicy", "acfl")
+		findObject(t, objects, "ReplicaSet", "acfl-4")
+	}
+	objects := renderChart(t, "backup.destination=s3://b,backup.environmentSecret=s3,backup.keep=null,backup.caSecret=authority")
+	pod := findObject(t, objects, "CronJob", "acfl-backup").getPod()
+	arguments := strings.Join(pod.Containers[0].Args, " ")
+	require.True(t, !strings.Contains(arguments, "--keep") && pod.Volumes[1].Secret.SecretName == "authority",
+		"the backup has the arguments %q and the volumes %v", arguments, pod.Volumes)
+}

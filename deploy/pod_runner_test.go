@@ -61,6 +61,7 @@ type podSpec struct {
 
 type container struct {
 	Command, Args []string
+	Resources     struct{ Requests, Limits map[string]any }
 	VolumeMounts  []struct {
 		Name      string
 		MountPath string `yaml:"mountPath"`

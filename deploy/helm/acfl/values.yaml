@@ -14,6 +14,9 @@ imagePullSecrets: []
 resources:
   requests: {cpu: "4", memory: 8Gi}
   limits: {memory: 8Gi}
+# Those of the backup and of "helm test", in place of requests of 1 CPU and 512Mi and a memory limit of 2Gi.
+# A ResourceQuota on limits.cpu needs that limit both here and in resources.
+jobResources: {}
 storage:
   size: 100Gi
   # Choose SSDs with volumeBindingMode WaitForFirstConsumer. Empty selects the default class.
@@ -38,8 +41,11 @@ backup:
   # s3://BUCKET/PREFIX, or a directory of claimName. Empty disables the CronJob.
   destination: ""
   schedule: "0 3 * * *"
+  # Null deletes no backup.
   keep: 7
   # A Secret with AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
   environmentSecret: ""
+  # A Secret whose ca.crt verifies the bucket's certificate, in place of the public authorities.
+  caSecret: ""
   # A PersistentVolumeClaim, which is mounted at destination.
   claimName: ""

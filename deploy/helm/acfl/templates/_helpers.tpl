@@ -22,6 +22,12 @@ securityContext:
   seccompProfile: {type: RuntimeDefault}
 {{- end }}
 
+{{/* The defaults are here, since "helm upgrade --reuse-values" ignores those of values.yaml. */}}
+{{- define "acfl.jobResources" -}}
+{{- $defaults := dict "requests" (dict "cpu" "1" "memory" "512Mi") "limits" (dict "memory" "2Gi") }}
+{{- toJson (mergeOverwrite $defaults (.Values.jobResources | default dict)) }}
+{{- end }}
+
 {{- define "acfl.containerSecurityContext" -}}
 {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
 {{- end }}

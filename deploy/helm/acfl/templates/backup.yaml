@@ -23,23 +23,35 @@ spec:
                 - backup
                 - --all-tasks
                 - {{ print "--to=" .destination | quote }}
-                - --keep={{ int .keep }}
+                {{- with .keep }}
+                - --keep={{ int . }}
+                {{- end }}
                 {{- include "acfl.connectionFlags" $ | nindent 16 }}
               {{- if $isBucket }}
               envFrom:
                 - secretRef: {name: {{ required "backup.environmentSecret is required for a bucket" .environmentSecret | quote }}}
               {{- end }}
-              resources:
-                requests: {cpu: "1", memory: 512Mi}
+              {{- if .caSecret }}
+              env:
+                - {name: AWS_CA_BUNDLE, value: /secrets/bucket/ca.crt}
+              {{- end }}
+              resources: {{ include "acfl.jobResources" $ }}
               securityContext: {{ include "acfl.containerSecurityContext" $ }}
               volumeMounts:
                 - {name: operator, mountPath: /secrets/operator, readOnly: true}
+                {{- if .caSecret }}
+                - {name: bucket-ca, mountPath: /secrets/bucket, readOnly: true}
+                {{- end }}
                 {{- if not $isBucket }}
                 - {name: destination, mountPath: {{ quote .destination }}}
                 {{- end }}
           volumes:
             - name: operator
               secret: {secretName: {{ $.Release.Name }}-backup}
+            {{- with .caSecret }}
+            - name: bucket-ca
+              secret: {secretName: {{ quote . }}, items: [{key: ca.crt, path: ca.crt}]}
+            {{- end }}
             {{- if not $isBucket }}
             - name: destination
               persistentVolumeClaim: {claimName: {{ required "backup.claimName is required for a directory" .claimName | quote }}}

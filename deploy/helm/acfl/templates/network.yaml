@@ -16,13 +16,13 @@ apiVersion: v1
 kind: Service
 metadata:
   name: {{ .Release.Name }}
-  annotations: {{ toJson .Values.service.annotations }}
+  annotations: {{ toJson (.Values.service).annotations }}
 spec:
-  type: {{ .Values.service.type }}
+  type: {{ (.Values.service).type | default "ClusterIP" }}
   selector: { {{ include "acfl.nodeLabels" . }} }
   ports:
     - {name: https, port: 443, targetPort: https}
-{{- if .Values.networkPolicy.enabled }}
+{{- if ne (toString (.Values.networkPolicy).enabled) "false" }}
 ---
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy

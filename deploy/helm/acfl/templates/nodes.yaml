@@ -7,7 +7,7 @@ A ReplicaSet never replaces a running pod, so "helm upgrade" cannot stop a major
 {{- $name := printf "%s-%d" $.Release.Name $id }}
 {{- $labels := printf "%s, acfl-node: \"%d\"" (include "acfl.nodeLabels" $) $id }}
 {{- $zone := include "acfl.zone" (dict "root" $ "id" $id) }}
-{{- $nodeSelector := deepCopy $.Values.nodeSelector }}
+{{- $nodeSelector := deepCopy ($.Values.nodeSelector | default dict) }}
 {{- if $zone }}
   {{- $_ := set $nodeSelector "topology.kubernetes.io/zone" $zone }}
   {{- $_ := set $zoneSizes $zone (add1 (get $zoneSizes $zone)) }}
@@ -84,6 +84,8 @@ spec:
                 sync /var/lib/acfl
               fi
               ln -sfn /var/lib/acfl/data /etc/acfl/node/data
+          # A pod reserves the larger of this and its other containers, so equal values add nothing and keep its QoS class.
+          resources: {{ toJson $.Values.resources }}
           securityContext: {{ include "acfl.containerSecurityContext" $ }}
           volumeMounts:
             - {name: node, mountPath: /secrets/node, readOnly: true}

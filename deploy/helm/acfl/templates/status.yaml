@@ -15,6 +15,7 @@ spec:
         - cluster
         - status
         {{- include "acfl.connectionFlags" . | nindent 8 }}
+      resources: {{ include "acfl.jobResources" . }}
       securityContext: {{ include "acfl.containerSecurityContext" . }}
       volumeMounts:
         - {name: operator, mountPath: /secrets/operator, readOnly: true}
