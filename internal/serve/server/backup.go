@@ -11,11 +11,14 @@ import (
 // maxKnownDigestBytes holds the digests of a million chunks.
 const maxKnownDigestBytes = 32 << 20
 
+// maxBackupBodyCount bounds the requests of backups whose bodies are in memory. A backup releases its own before it streams.
+const maxBackupBodyCount = 8
+
 func (s *Server) writeBackup(e *exchange) error { return streamBackup(e, nil) }
 
 func (s *Server) writeIncrementalBackup(e *exchange) error {
 	var knownDigests []blob.Digest
-	err := s.handleOperatorBody(e, maxKnownDigestBytes, func(body []byte) error {
+	err := s.handleBackupBody(e, maxKnownDigestBytes, func(body []byte) error {
 		if digestBytes := len(blob.Digest{}); len(body)%digestBytes != 0 {
 			return api.NewProblem(api.CodeMalformedBody, "the body has %d bytes, expected digests of %d bytes each", len(body), digestBytes)
 		}
@@ -34,7 +37,7 @@ func (s *Server) writeIncrementalBackup(e *exchange) error {
 
 func (s *Server) recordVerifiedBackup(e *exchange) error {
 	var verified api.VerifiedBackup
-	if err := s.readJSON(e, &verified); err != nil {
+	if err := s.handleBackupBody(e, maxJSONBytes, func(body []byte) error { return decodeJSON(body, &verified) }); err != nil {
 		return err
 	}
 	return e.writeNoContent(e.coordinator.RecordVerifiedBackup(e.ctx, verified))

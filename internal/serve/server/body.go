@@ -65,19 +65,34 @@ func (e *exchange) receiveBody(body *spool.Body, maxBytes int64) (data []byte, e
 
 // handleOperatorBody is handleBody for an admin, who needs no task and whom client load must not lock out.
 func (s *Server) handleOperatorBody(e *exchange, maxBytes int64, handle func(body []byte) error) error {
-	capacity := e.request.ContentLength
-	if capacity > maxBytes {
+	reservedBytes := e.request.ContentLength
+	if reservedBytes > maxBytes {
 		return newBodyTooLargeProblem(maxBytes)
-	}
-	reservedBytes := capacity
-	if capacity < 0 {
-		capacity, reservedBytes = 0, maxBytes
+	} else if reservedBytes < 0 {
+		reservedBytes = maxBytes
 	}
 	if !s.operatorMemory.TryAcquire(reservedBytes) {
 		return api.NewProblem(api.CodeOverloaded, "other admin requests hold the node's memory for their bodies")
 	}
 	defer s.operatorMemory.Release(reservedBytes)
-	body := bytes.NewBuffer(make([]byte, 0, capacity))
+	return e.handleUnspooledBody(maxBytes, handle)
+}
+
+// handleBackupBody is handleOperatorBody for the routes of a backup token, which must not lock an admin out.
+// It counts requests and not bytes, since each also pins a connection.
+func (s *Server) handleBackupBody(e *exchange, maxBytes int64, handle func(body []byte) error) error {
+	if e.request.ContentLength > maxBytes {
+		return newBodyTooLargeProblem(maxBytes)
+	}
+	if !s.backupBodies.TryAcquire(1) {
+		return api.NewProblem(api.CodeOverloaded, "the node is receiving %d other requests for backups", maxBackupBodyCount)
+	}
+	defer s.backupBodies.Release(1)
+	return e.handleUnspooledBody(maxBytes, handle)
+}
+
+func (e *exchange) handleUnspooledBody(maxBytes int64, handle func(body []byte) error) error {
+	body := bytes.NewBuffer(make([]byte, 0, max(0, e.request.ContentLength)))
 	if err := e.copyContent(body, maxBytes); err != nil {
 		return err
 	}

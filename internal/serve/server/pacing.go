@@ -38,8 +38,10 @@ func (s *Server) listClientTasks(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	usage, err := s.clients.acquireSlot(e.taskName, e.clientID)
+	// The base path means nothing here, and need not name a task. No task has the empty name.
+	usage, err := s.clients.acquireSlot("", e.clientID)
 	if err != nil {
+		e.delayRefusal()
 		return err
 	}
 	defer usage.releaseSlot()

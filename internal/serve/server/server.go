@@ -159,6 +159,7 @@ type Server struct {
 	anonymous          anonymousReplies
 	anonymousMemory    *anonymousBudget
 	operatorMemory     *semaphore.Weighted
+	backupBodies       *semaphore.Weighted
 	crossOrigin        http.CrossOriginProtection
 	problemLogLimiters map[api.Code]*rate.Limiter
 }
@@ -175,6 +176,7 @@ func New(tasks TaskSet, options Options) (*Server, error) {
 		mux:                http.NewServeMux(),
 		anonymousMemory:    newAnonymousBudget(),
 		operatorMemory:     semaphore.NewWeighted(2 * task.MaxTaskBytes),
+		backupBodies:       semaphore.NewWeighted(maxBackupBodyCount),
 		problemLogLimiters: newProblemLogLimiters(),
 	}
 	s.hasTasks.Store(tasks != nil)
