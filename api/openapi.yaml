@@ -828,8 +828,10 @@ components:
         group: {$ref: "#/components/schemas/GroupLabel"}
         receipt: {$ref: "#/components/schemas/Receipt"}
         receipt_age_s: {type: integer, description: In task time}
-        next_upload_s: {type: integer, description: "The earliest invitation; rate limits and eligibility can delay it"}
-        deferral: {type: string, description: The reason of next_upload_s}
+        next_upload_s: {type: integer, description: "The earliest invitation; rate limits can delay it"}
+        deferral: {type: string, description: "The reason of next_upload_s. With ineligible, traffic_share excludes the client, and that is only the time until it asks again"}
+        ended: {type: boolean, description: The task refuses all clients; absent if false}
+        depends_on_attributes: {type: boolean, description: "The task has eligibility rules, and the cluster does not store attributes; absent if false"}
     EvaluationReport:
       type: object
       required: [ticket, served_loss]

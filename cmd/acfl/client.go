@@ -38,7 +38,7 @@ func newClientCommand() *cobra.Command {
 }
 
 func printClientStatus(output io.Writer, status api.ClientStatus) {
-	group, receipt, nextUpload := "-", "-", "now"
+	group, receipt := "-", "-"
 	if last := status.Receipt; status.Group != nil {
 		group = status.Group.String()
 		receipt = fmt.Sprintf("sequence %d, epoch %d, %s ago",
@@ -46,10 +46,23 @@ func printClientStatus(output io.Writer, status api.ClientStatus) {
 	} else if last != nil {
 		receipt = fmt.Sprintf("sequence %d; the rest was erased", last.Sequence)
 	}
-	if status.Blocked {
-		nextUpload = "not while it is blocked"
-	} else if status.Deferral != "" {
-		nextUpload = fmt.Sprintf("in %s at the earliest (%s)", time.Duration(status.NextUploadSeconds)*time.Second, status.Deferral)
+	fmt.Fprintf(output, "Group\t%s\nLast receipt\t%s\nBlocked\t%t\nNext upload\t%s\n", group, receipt, status.Blocked, describeNextUpload(status))
+}
+
+func describeNextUpload(status api.ClientStatus) string {
+	text := "now"
+	switch {
+	case status.Blocked:
+		return "not while it is blocked"
+	case status.Ended:
+		return "not while the task is ended"
+	case status.Deferral == api.DeferralIneligible:
+		return "not while traffic_share excludes it (ineligible)"
+	case status.Deferral != "":
+		text = fmt.Sprintf("in %s at the earliest (%s)", time.Duration(status.NextUploadSeconds)*time.Second, status.Deferral)
 	}
-	fmt.Fprintf(output, "Group\t%s\nLast receipt\t%s\nBlocked\t%t\nNext upload\t%s\n", group, receipt, status.Blocked, nextUpload)
+	if status.DependsOnAttributes {
+		text += ", if its attributes meet the task's eligibility"
+	}
+	return text
 }

@@ -28,6 +28,14 @@ func TestClientShowFollowsUploadsPacingBlocksAndErasure(t *testing.T) {
 	status = queryCluster[api.ClientStatus](c, "client", "show", "alice")
 	require.True(t, status.Group.ID == successor, "the group is %v after a merge, expected %d", status.Group, successor)
 
+	for _, test := range [][2]string{
+		{`eligibility=["os == ios"]`, "(interval), if its attributes meet the task's eligibility"},
+		{"traffic_share=0", "Next upload not while traffic_share excludes it (ineligible)"},
+		{"ended=true", "Next upload not while the task is ended"},
+	} {
+		c.requireOutput("operator settings", "settings", "set", test[0])
+		c.requireOutput(test[1], "client", "show", "alice")
+	}
 	c.requireOutput("blocked", "client", "block", "alice")
 	c.requireOutput("Blocked true Next upload not while it is blocked", "client", "show", "alice")
 	c.requireOutput("erased", "client", "erase", "alice")

@@ -78,11 +78,11 @@ func (r *Runner) handleListStoredSamples(context.Context, uint64, *emptypb.Empty
 	return &samplepb.RecordList{Records: r.Samples.ListRecords()}, nil
 }
 
-func (d *driver) fetchStoredSamples(ctx context.Context, node uint64) ([]*samplepb.Record, error) {
+func (r *Runner) fetchStoredSamples(ctx context.Context, node uint64) ([]*samplepb.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
 	defer cancel()
 	var reply samplepb.RecordList
-	err := transport.CallProto(ctx, d.Transport, node, methodListStoredSamples, &emptypb.Empty{}, &reply)
+	err := transport.CallProto(ctx, r.Transport, node, methodListStoredSamples, &emptypb.Empty{}, &reply)
 	return reply.Records, err
 }
 

@@ -30,6 +30,13 @@ func IsAwaitingCatalog(retention *ledgerpb.Retention) bool {
 	return retention.GetBackup() && retention.Counters == nil
 }
 
+// MayBackUpSealedEpoch reports whether the backup with the retention id can have the catalog of the epoch that was just sealed.
+// A private task counts one backup in an epoch, and so has only one share of the budget for that catalog. The oldest gets it.
+func (v *View) MayBackUpSealedEpoch(id uint32) bool {
+	index := slices.IndexFunc(v.Control.Retentions, IsAwaitingCatalog)
+	return IsAwaitingCatalog(v.FindRetention(id)) && (!v.IsPrivate() || v.Control.Retentions[index].Id == id)
+}
+
 func (v *View) hasPendingBackup() bool {
 	return slices.ContainsFunc(v.Control.Retentions, IsAwaitingCatalog)
 }

@@ -46,13 +46,18 @@ func (s Settings) ValidatePacing(retireAfterSeconds float64) error {
 	return nil
 }
 
-// IsEligible reports whether the client may train for the task. All tasks use one hash, so disjoint ranges select disjoint clients.
+// IsEligible reports whether the client may train for the task.
 func (s Settings) IsEligible(clientID string, attributes url.Values) bool {
 	for _, comparison := range s.Eligibility {
 		if !comparison.matchAttributes(attributes) {
 			return false
 		}
 	}
+	return s.IsInTrafficShare(clientID)
+}
+
+// IsInTrafficShare uses one hash in all tasks, so disjoint ranges select disjoint clients.
+func (s Settings) IsInTrafficShare(clientID string) bool {
 	digest := sha256.Sum256([]byte("traffic_share\x00" + clientID))
 	position := float64(binary.BigEndian.Uint32(digest[:])) / (1 << 32)
 	return position >= s.TrafficOffset && position < s.TrafficOffset+s.GetTrafficShare()

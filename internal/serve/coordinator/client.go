@@ -40,7 +40,8 @@ func (c *Coordinator) GetClientStatus(ctx context.Context, clientID string) (sta
 		}
 	}
 	// An unused Pacer has no backlog and a Draw of 0 adds no delay, so this is the earliest invitation.
-	client.Stage, client.IsEligible = pacing.StageAsk, true
+	client.Stage, client.IsEligible = pacing.StageAsk, state.Settings.IsInTrafficShare(clientID)
+	status.Ended, status.DependsOnAttributes = state.Settings.Ended, len(state.Settings.Eligibility) > 0
 	deferral := new(pacing.Pacer).DecideCheckIn(task, client, 0)
 	status.Deferral, status.NextUploadSeconds = deferral.Reason, uint64(math.Ceil(deferral.Seconds))
 	return status, nil
@@ -51,11 +52,28 @@ const erasureEpochDuration = requestTimeout / 2
 
 // SetClientBlocked makes the task refuse, or again serve, a client's check-ins and uploads.
 func (c *Coordinator) SetClientBlocked(ctx context.Context, clientID string, blocked bool) error {
+	unixMilliseconds, err := c.ComputeBlockChangeTime(clientID)
+	if err != nil {
+		return err
+	}
+	return c.SetClientBlockedAt(ctx, clientID, blocked, unixMilliseconds)
+}
+
+// ComputeBlockChangeTime returns the wall time in milliseconds, or a later one than that of the client's last block or unblock
+// in this node's ledger. So a clock that is behind cannot reverse their order.
+func (c *Coordinator) ComputeBlockChangeTime(clientID string) (int64, error) {
+	client, err := c.Ledger.GetView().ReadClient(c.Ledger.Replica, computeClientKey(clientID))
+	return max(c.Now().UnixMilli(), client.GetBlockChangeUnixMilliseconds()+1), err
+}
+
+// SetClientBlockedAt is SetClientBlocked with the time by which a restore orders the change.
+func (c *Coordinator) SetClientBlockedAt(ctx context.Context, clientID string, blocked bool, unixMilliseconds int64) error {
 	action := ledgerpb.ChangeClient_ACTION_UNBLOCK
 	if blocked {
 		action = ledgerpb.ChangeClient_ACTION_BLOCK
 	}
-	return c.changeClient(ctx, computeClientKey(clientID), action)
+	return c.changeClient(ctx,
+		&ledgerpb.ChangeClient{Client: computeClientKey(clientID), Action: action, UnixMilliseconds: unixMilliseconds})
 }
 
 // EraseClient removes all that the task holds of a client, except what deduplication needs.
@@ -63,7 +81,7 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 	if view, err := c.readView(ctx); err != nil || !view.HasTask() {
 		return err
 	}
-	if err := c.changeClient(ctx, computeClientKey(clientID), ledgerpb.ChangeClient_ACTION_ERASE); err != nil {
+	if err := c.proposeErasure(ctx, computeClientKey(clientID)); err != nil {
 		return err
 	}
 	c.Spool.DiscardClient(ctx, clientID)
@@ -83,16 +101,17 @@ func (c *Coordinator) EraseClient(ctx context.Context, clientID string) error {
 	})
 }
 
-func (c *Coordinator) changeClient(ctx context.Context, clientKey []byte, action ledgerpb.ChangeClient_Action) error {
+func (c *Coordinator) proposeErasure(ctx context.Context, clientKey []byte) error {
+	return c.changeClient(ctx, &ledgerpb.ChangeClient{Client: clientKey, Action: ledgerpb.ChangeClient_ACTION_ERASE})
+}
+
+func (c *Coordinator) changeClient(ctx context.Context, change *ledgerpb.ChangeClient) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Transport.ScaleTimeout(requestTimeout))
 	defer cancel()
 	if _, err := c.readView(ctx); err != nil {
 		return err
 	}
-	change := &ledgerpb.ChangeClient{OperationId: generateID(), Client: clientKey, Action: action}
-	if action != ledgerpb.ChangeClient_ACTION_ERASE {
-		change.UnixMilliseconds = c.Now().UnixMilli()
-	}
+	change.OperationId = generateID()
 	_, err := c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_ChangeClient{ChangeClient: change}})
 	return err
 }

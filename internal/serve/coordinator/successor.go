@@ -49,8 +49,8 @@ func (c *Coordinator) proposeSuccessor(
 	settings := former.Settings
 	// The clients' hyperparameters belong to a model.
 	settings.ClientConfig, settings.Ended = definition.ClientConfig, false
-	namespace := attempt.retention.ID
-	return backup.Inherit(ctx, c.Ledger, predecessor.Ledger, former, namespace, func(clientCounts map[uint64]uint64) error {
+	namespace, splitGroups := attempt.retention.ID, predecessor.Epochs.FindSplitClients(ctx, former)
+	return backup.Inherit(ctx, c.Ledger, predecessor.Ledger, former, splitGroups, namespace, func(clientCounts map[uint64]uint64) error {
 		// A predecessor that was deleted before the copy has no clients either.
 		if len(clientCounts) == 0 {
 			return api.NewProblem(api.CodeOperationRejected, "task %q has no clients, and so no groups to inherit", predecessor.TaskName)
@@ -105,7 +105,7 @@ func (c *Coordinator) repeatErasures(ctx context.Context, predecessor *Coordinat
 		}
 		var copied *ledgerpb.Client
 		if copied, err = c.Ledger.GetView().ReadClient(c.Ledger.Replica, entry.Key); err == nil && copied.FormerGroup != 0 {
-			err = c.changeClient(ctx, entry.Key, ledgerpb.ChangeClient_ACTION_ERASE)
+			err = c.proposeErasure(ctx, entry.Key)
 		}
 		return err == nil
 	})

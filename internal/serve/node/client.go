@@ -11,8 +11,21 @@ import (
 
 // SetClientBlocked is coordinator.Coordinator.SetClientBlocked for every task, and those that are created later.
 func (n *Node) SetClientBlocked(ctx context.Context, clientID string, blocked bool) error {
+	tasks, err := n.readTasks(ctx)
+	if err != nil {
+		return err
+	}
+	// A restore compares the time in one task's backup with that in the default task, so all tasks get the same.
+	var unixMilliseconds int64
+	for _, task := range tasks {
+		earliest, err := task.coordinator.ComputeBlockChangeTime(clientID)
+		if err != nil {
+			return err
+		}
+		unixMilliseconds = max(unixMilliseconds, earliest)
+	}
 	return n.changeClient(ctx, func(task *runningTask, ctx context.Context) error {
-		return task.coordinator.SetClientBlocked(ctx, clientID, blocked)
+		return task.coordinator.SetClientBlockedAt(ctx, clientID, blocked, unixMilliseconds)
 	})
 }
 

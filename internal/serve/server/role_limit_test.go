@@ -21,7 +21,8 @@ func (fakeTaskSet) ListClientTasks(context.Context, string, url.Values) (api.Cli
 func (l pipeListener) readStatusCode(t *testing.T, target, extraHeader, body string) int {
 	connection := l.startRequest(t, target, extraHeader)
 	go fmt.Fprint(connection, body)
-	response := require.Value(http.ReadResponse(bufio.NewReader(connection), nil))
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	return response.StatusCode
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,14 +11,17 @@ import (
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
 
 // Inherit is a partial restore from a running task. It copies the events of state, which is a state of source, and each
 // client's group and block, into namespace of target, which has no task.
+// splitGroups has the groups of the clients that a split has moved since their last update.
 // It then calls createTask with the number of active clients of each group that has any.
 func Inherit(
-	ctx context.Context, target, source *replicated.Ledger, state *catalog.State, namespace uint32, createTask func(clientCounts map[uint64]uint64) error,
+	ctx context.Context, target, source *replicated.Ledger, state *catalog.State, splitGroups map[grouping.ClientKey]uint64,
+	namespace uint32, createTask func(clientCounts map[uint64]uint64) error,
 ) error {
 	snapshot, err := source.ReadSnapshot(ctx)
 	if err != nil {
@@ -29,7 +33,7 @@ func Inherit(
 		imports.Go(func() error { return proposeImport(importContext, target, namespace, entries) })
 		return importContext.Err() == nil
 	}
-	clientCounts, err := inheritClients(state, snapshot, importEntries)
+	clientCounts, err := inheritClients(state, splitGroups, snapshot, importEntries)
 	err = errors.Join(err, inheritEvents(state, snapshot, importEntries), snapshot.Close(), imports.Wait())
 	if err != nil {
 		return err
@@ -50,7 +54,7 @@ func inheritEvents(state *catalog.State, snapshot kv.Reader, importEntries func(
 }
 
 func inheritClients(
-	state *catalog.State, snapshot kv.Reader, importEntries func(*ledgerpb.Import) bool,
+	state *catalog.State, splitGroups map[grouping.ClientKey]uint64, snapshot kv.Reader, importEntries func(*ledgerpb.Import) bool,
 ) (clientCounts map[uint64]uint64, _ error) {
 	firstActiveEpochs, err := findFirstActiveEpochs(state, snapshot)
 	if err != nil {
@@ -60,6 +64,10 @@ func inheritClients(
 	err = state.View.ScanClients(snapshot, func(entry *ledgerpb.ClientEntry) bool {
 		// A client that has skipped the predecessor still has its group from the task before that.
 		group := state.View.ResolveClientGroup(entry.Client)
+		// An erasure since the sample has cleared the group.
+		if group != 0 {
+			group = cmp.Or(splitGroups[grouping.ClientKey(entry.Key)], group)
+		}
 		if group != 0 && !entry.Client.Blocked && entry.Client.Epoch >= firstActiveEpochs[group] {
 			clientCounts[group]++
 		}

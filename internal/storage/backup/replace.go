@@ -151,6 +151,8 @@ func (r *replacement) startCommand(control *ledgerpb.Control, now time.Time) (_ 
 	}
 	if backup.Task.Windows != nil {
 		command.DroppedUpdateCount, err = skipLostWindows(backup, r.Name, now)
+		list, _ := r.Ledger.GetTaskList()
+		skipSpentWindows(backup, list)
 		command.SpentMilliseconds = backup.Catalog.TaskTimeMilliseconds + backup.Task.Windows.OffsetMilliseconds
 	}
 	return command, err

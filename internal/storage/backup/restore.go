@@ -157,6 +157,9 @@ func (target Target) loadBackup(
 	if err := validation.checkState(ctx, store, state); err != nil {
 		return nil, err
 	}
+	if err := clearUntimedBlocks(ctx, target.DefaultLedger, state, remaining.Clients); err != nil {
+		return nil, err
+	}
 	for clients := range slices.Chunk(remaining.Clients, maxClientsPerRecord) {
 		if err := importEntries(ctx, &ledgerpb.Import{Clients: clients}); err != nil {
 			return nil, err

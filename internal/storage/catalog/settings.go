@@ -50,7 +50,7 @@ func (s Settings) Patch(partial json.RawMessage) (Settings, error) {
 		return Settings{}, fmt.Errorf("settings must be valid UTF-8 of at most %d bytes", maxSettingsBytes)
 	}
 	// Decoding overwrites the targets of slices and pointers, which the receiver shares.
-	previousConfig, hadAudit := s.ClientConfig, s.Audit
+	previousConfig, previousEligibility, hadAudit := s.ClientConfig, s.Eligibility, s.Audit
 	s.ClientConfig = bytes.Clone(previousConfig)
 	s.Eligibility, s.Metrics, s.TrafficShare = slices.Clone(s.Eligibility), slices.Clone(s.Metrics), new(s.GetTrafficShare())
 	decoder := json.NewDecoder(bytes.NewReader(partial))
@@ -74,6 +74,7 @@ func (s Settings) Patch(partial json.RawMessage) (Settings, error) {
 	}
 	return s, cmp.Or(
 		s.Grouping.Validate(), s.ValidatePacing(s.Grouping.RetireAfterSeconds), metric.ValidateDefinitions(s.Metrics), s.validatePrivacy(),
+		pacing.ValidateEligibility(s.Eligibility, previousEligibility),
 	)
 }
 

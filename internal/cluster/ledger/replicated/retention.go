@@ -17,7 +17,7 @@ import (
 const deletionTimeout = 5 * time.Second
 
 // ErrSealMissed is returned by WaitForBackup if this node has not applied the seal as a log entry,
-// the record was deleted, or the task was replaced.
+// the record was deleted, the task was replaced, or another backup has the same catalog of a private task.
 var ErrSealMissed = errors.New("the node missed the seal of the backup's epoch")
 
 // Retention is a retention record that this process holds, for a backup or for the creation of a task.
@@ -116,7 +116,7 @@ func (m *stateMachine) captureSeals(previous, next *committedState) {
 		epoch := after.Control.Sealed.GetEpoch()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if before.GetOpenEpoch() == epoch && ledger.IsAwaitingCatalog(after.FindRetention(r.ID)) && !r.isClosed {
+		if before.GetOpenEpoch() == epoch && after.MayBackUpSealedEpoch(r.ID) && !r.isClosed {
 			r.closeSnapshot()
 			// After a failure, WaitForBackup finds no snapshot.
 			r.atSeal, _ = r.ledger.Replica.NewSnapshot()
