@@ -60,7 +60,7 @@ func (r *Runner) Run(ctx context.Context) {
 	}
 }
 
-// CheckProgress returns the time since the last seal or publication, and whether the next one is long overdue.
+// CheckProgress returns the time since the last progress of the epochs, and whether they are stalled. That includes a missing seal.
 func (r *Runner) CheckProgress() (delay time.Duration, isStalled bool) {
 	view, delay, timeout := r.Ledger.GetView(), r.Capacity.GetTimeSinceProgress(), capacity.StallTimeout
 	if view.Control.Sealed == nil {

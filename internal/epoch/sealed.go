@@ -43,6 +43,8 @@ type sealedEpoch struct {
 	sum *sliceSum
 	// steps holds the seeds that this node has stepped. It is guarded by mutex.
 	steps map[uint64]seedStep
+	// isCompleted is guarded by mutex.
+	isCompleted map[workUnit]bool
 }
 
 // loadSealedEpoch returns the epoch with that number, once this node has applied its seal and discardCount discards.
@@ -97,6 +99,8 @@ func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (_ 
 		state:   state,
 		updates: make([]grouping.Update, len(view.SealedUpdates)),
 		steps:   map[uint64]seedStep{},
+
+		isCompleted: map[workUnit]bool{},
 	}
 	for index, record := range view.SealedUpdates {
 		update := &sealed.updates[index]

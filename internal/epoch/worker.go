@@ -159,6 +159,7 @@ func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, slice *updat
 		parts.Go(func() error {
 			part := &sliceSum{seeds: seedSums{}}
 			partMissing, partCorrupt, err := r.newUpdateReader(partContext, sealed)(partIndexes, func(updateIndex int, data []byte) error {
+				defer r.recordWork(sealed, workUnit{kind: workSummedUpdate, id: uint64(updateIndex)})
 				return part.addUpdate(sealed, updateIndex, data, isSummed[sealed.updates[updateIndex].Group], isSampled[updateIndex])
 			})
 			mutex.Lock()

@@ -55,7 +55,7 @@ func (c *CongestionLimit) AddSample(now time.Time, acceptedCount uint64, load fl
 	switch {
 	case load > 1:
 		c.interval *= math.Exp(congestedDecay * min(elapsed, maxSampleDuration).Seconds())
-		acceptedRate := max(c.acceptedRate, minLimitedUpdateCount/targetEpochDuration.Seconds())
+		acceptedRate := max(c.acceptedRate, minLimitedRate)
 		c.interval = min(max(c.interval, 1/(maxCongestedMultiple*acceptedRate)), 1/(minCongestedMultiple*acceptedRate))
 	case c.meanLoad < idleLoad:
 		c.interval *= math.Exp(-idleGrowth * elapsed.Seconds())

@@ -28,6 +28,11 @@ const (
 // CheckIn returns the client's group and the model to deploy, and invites or defers the client. It writes nothing.
 func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (api.CheckInReply, error) {
 	stage := c.getStage(request)
+	if stage == pacing.StageUninvited {
+		if err := c.checkTrainingCapacity(request.ClientID); err != nil {
+			return api.CheckInReply{}, err
+		}
+	}
 	// A blocked client uses no quota, and is refused below. An invited one has used it already.
 	if err := c.checkCheckInQuota(func(limiter *rate.Limiter) bool {
 		return stage == pacing.StageInvited && c.pacer.RedeemInvitation(request.Invitation) ||

@@ -10,7 +10,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/pacing"
 	"github.com/acfl/acfl/internal/serve/ticket"
@@ -98,7 +97,7 @@ func (c *Coordinator) getCapacity(state *catalog.State) pacing.Capacity {
 	limit.UpdatesPerSecond = min(limit.UpdatesPerSecond, congestionRate)
 	limit.Pressure = max(limit.Pressure, computePressure(load, congestedLoad, checkInHardLimit))
 	combined := pacing.Capacity{UpdatesPerSecond: limit.UpdatesPerSecond, Pressure: limit.Pressure, Reason: api.DeferralCapacity}
-	if c.Ledger.GetPublicationDelay() > capacity.StallTimeout {
+	if limit.IsStalled || c.Payloads.CheckWritable() != nil {
 		combined.Pressure = 1
 	} else if quota := state.Settings.Quota.MaxUpdatesPerSecond; quota > 0 && quota < limit.UpdatesPerSecond {
 		combined = pacing.Capacity{

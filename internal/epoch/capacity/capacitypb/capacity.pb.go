@@ -35,8 +35,10 @@ type Report struct {
 	DiskBytes int64 `protobuf:"varint,6,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// 0 unless the task lacks the space for its reserve: the size that its files could reach if the disk held nothing else but the ledger.
 	ExclusiveDiskBytes int64 `protobuf:"varint,7,opt,name=exclusive_disk_bytes,json=exclusiveDiskBytes,proto3" json:"exclusive_disk_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// What the node has done of the last epoch in which it had work.
+	Progress      *Progress `protobuf:"bytes,8,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -111,6 +113,66 @@ func (x *Report) GetExclusiveDiskBytes() int64 {
 	return 0
 }
 
+func (x *Report) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// Progress counts the distinct units of work that one node has completed in one epoch.
+type Progress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	UnitCount     uint64                 `protobuf:"varint,2,opt,name=unit_count,json=unitCount,proto3" json:"unit_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Progress) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Progress) GetUnitCount() uint64 {
+	if x != nil {
+		return x.UnitCount
+	}
+	return 0
+}
+
 // SuccessfulAttempt describes the attempt that published an epoch.
 type SuccessfulAttempt struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -122,7 +184,7 @@ type SuccessfulAttempt struct {
 
 func (x *SuccessfulAttempt) Reset() {
 	*x = SuccessfulAttempt{}
-	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[1]
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +196,7 @@ func (x *SuccessfulAttempt) String() string {
 func (*SuccessfulAttempt) ProtoMessage() {}
 
 func (x *SuccessfulAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[1]
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +209,7 @@ func (x *SuccessfulAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessfulAttempt.ProtoReflect.Descriptor instead.
 func (*SuccessfulAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP(), []int{1}
+	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SuccessfulAttempt) GetEpoch() uint64 {
@@ -177,7 +239,7 @@ type LiveSet struct {
 
 func (x *LiveSet) Reset() {
 	*x = LiveSet{}
-	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[2]
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +251,7 @@ func (x *LiveSet) String() string {
 func (*LiveSet) ProtoMessage() {}
 
 func (x *LiveSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[2]
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +264,7 @@ func (x *LiveSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveSet.ProtoReflect.Descriptor instead.
 func (*LiveSet) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP(), []int{2}
+	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LiveSet) GetVersion() uint64 {
@@ -243,7 +305,7 @@ type PayloadKey struct {
 
 func (x *PayloadKey) Reset() {
 	*x = PayloadKey{}
-	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[3]
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +317,7 @@ func (x *PayloadKey) String() string {
 func (*PayloadKey) ProtoMessage() {}
 
 func (x *PayloadKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[3]
+	mi := &file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +330,7 @@ func (x *PayloadKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadKey.ProtoReflect.Descriptor instead.
 func (*PayloadKey) Descriptor() ([]byte, []int) {
-	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP(), []int{3}
+	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PayloadKey) GetStamp() uint64 {
@@ -289,7 +351,7 @@ var File_internal_epoch_capacity_capacitypb_capacity_proto protoreflect.FileDesc
 
 const file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc = "" +
 	"\n" +
-	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"\x94\x02\n" +
+	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"\xc9\x02\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x01 \x01(\bR\tisCurrent\x12&\n" +
@@ -298,7 +360,12 @@ const file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc = "" +
 	"\flast_attempt\x18\x05 \x01(\v2 .acfl.capacity.SuccessfulAttemptR\vlastAttempt\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x06 \x01(\x03R\tdiskBytes\x120\n" +
-	"\x14exclusive_disk_bytes\x18\a \x01(\x03R\x12exclusiveDiskBytesJ\x04\b\x04\x10\x05\"^\n" +
+	"\x14exclusive_disk_bytes\x18\a \x01(\x03R\x12exclusiveDiskBytes\x123\n" +
+	"\bprogress\x18\b \x01(\v2\x17.acfl.capacity.ProgressR\bprogressJ\x04\b\x04\x10\x05\"?\n" +
+	"\bProgress\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"unit_count\x18\x02 \x01(\x04R\tunitCount\"^\n" +
 	"\x11SuccessfulAttempt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
 	"\x15duration_milliseconds\x18\x02 \x01(\x03R\x14durationMilliseconds\"\xa2\x01\n" +
@@ -324,21 +391,23 @@ func file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescGZIP() []byte
 	return file_internal_epoch_capacity_capacitypb_capacity_proto_rawDescData
 }
 
-var file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_epoch_capacity_capacitypb_capacity_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_epoch_capacity_capacitypb_capacity_proto_goTypes = []any{
 	(*Report)(nil),            // 0: acfl.capacity.Report
-	(*SuccessfulAttempt)(nil), // 1: acfl.capacity.SuccessfulAttempt
-	(*LiveSet)(nil),           // 2: acfl.capacity.LiveSet
-	(*PayloadKey)(nil),        // 3: acfl.capacity.PayloadKey
+	(*Progress)(nil),          // 1: acfl.capacity.Progress
+	(*SuccessfulAttempt)(nil), // 2: acfl.capacity.SuccessfulAttempt
+	(*LiveSet)(nil),           // 3: acfl.capacity.LiveSet
+	(*PayloadKey)(nil),        // 4: acfl.capacity.PayloadKey
 }
 var file_internal_epoch_capacity_capacitypb_capacity_proto_depIdxs = []int32{
-	1, // 0: acfl.capacity.Report.last_attempt:type_name -> acfl.capacity.SuccessfulAttempt
-	3, // 1: acfl.capacity.LiveSet.held_payloads:type_name -> acfl.capacity.PayloadKey
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: acfl.capacity.Report.last_attempt:type_name -> acfl.capacity.SuccessfulAttempt
+	1, // 1: acfl.capacity.Report.progress:type_name -> acfl.capacity.Progress
+	4, // 2: acfl.capacity.LiveSet.held_payloads:type_name -> acfl.capacity.PayloadKey
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_epoch_capacity_capacitypb_capacity_proto_init() }
@@ -352,7 +421,7 @@ func file_internal_epoch_capacity_capacitypb_capacity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc), len(file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
