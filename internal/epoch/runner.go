@@ -11,6 +11,7 @@
 package epoch
 
 import (
+	"context"
 	"log/slog"
 	"runtime"
 	"sync/atomic"
@@ -24,6 +25,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/epoch/capacity"
+	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/storage/payload"
 	"github.com/acfl/acfl/internal/storage/sample"
@@ -81,6 +83,10 @@ type Runner struct {
 	// lastProbeTime is when a leader last had this node probe its links.
 	lastProbeTime atomic.Pointer[time.Time]
 
+	sumCall     callHandover[*epochpb.SumSliceRequest, *epochpb.SumSliceReply]
+	advanceCall callHandover[*epochpb.AdvanceSeedsRequest, *epochpb.AdvanceSeedsReply]
+	stopCalls   context.CancelFunc
+
 	// planning guards sealed. It is not a mutex because its holder may wait for a peer.
 	planning *semaphore.Weighted
 	sealed   *sealedEpoch
@@ -95,8 +101,10 @@ type Runner struct {
 // NewRunner registers the peer handlers. The caller runs Run.
 func NewRunner(options Options) *Runner {
 	metrics, coreCount := promauto.With(options.Registerer), int64(max(1, runtime.GOMAXPROCS(0)/coresPerEpochCore))
+	lifetime, stop := context.WithCancel(context.Background())
 	runner := &Runner{
 		Options:        options,
+		stopCalls:      stop,
 		payloadEncoder: newPayloadEncoder(),
 		arithmetic:     semaphore.NewWeighted(coreCount),
 		summing:        semaphore.NewWeighted(coreCount),
@@ -118,9 +126,9 @@ func NewRunner(options Options) *Runner {
 			Help: "Steps of a group that failed on this node, so that the epoch only buffered the group's updates.",
 		}),
 	}
-	transport.HandleProto(options.Transport, methodSumSlice, runner.handleSumSlice)
+	transport.HandleProto(options.Transport, methodSumSlice, runner.sumCall.wrapHandler(lifetime, runner.handleSumSlice))
 	transport.HandleProto(options.Transport, methodGetPartialSums, runner.handleGetPartialSums)
-	transport.HandleProto(options.Transport, methodAdvanceSeeds, runner.handleAdvanceSeeds)
+	transport.HandleProto(options.Transport, methodAdvanceSeeds, runner.advanceCall.wrapHandler(lifetime, runner.handleAdvanceSeeds))
 	transport.HandleProto(options.Transport, methodGetSamples, runner.handleGetSamples)
 	transport.HandleProto(options.Transport, methodListStoredSamples, runner.handleListStoredSamples)
 	transport.HandleProto(options.Transport, methodProbeLinks, runner.handleProbeLinks)

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -37,6 +39,9 @@ type sealedEpoch struct {
 	erasedClients []grouping.ClientKey
 	// changedBytes holds, for each seed, the size of the vectors that the epoch changes.
 	changedBytes map[uint64]int
+
+	// assignment is that of the last request of a leader to this node, or nil.
+	assignment atomic.Pointer[epochpb.Assignment]
 
 	mutex sync.Mutex
 	// sum is the last slice that this node has summed, or nil. It is guarded by mutex.

@@ -105,6 +105,7 @@ func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.
 	if err != nil {
 		return nil, err
 	}
+	sealed.assignment.Store(request.Assignment)
 	if slice := sealed.cutSlices(request.Assignment)[r.NodeID]; slice != nil && sealed.findSliceSum(slice.digest) == nil {
 		sealed.setSliceSum(nil)
 		sum, err := r.sumSlice(ctx, sealed, slice)
