@@ -44,6 +44,7 @@ type driver struct {
 
 // Run drives the epochs whenever this node leads, until ctx ends.
 func (r *Runner) Run(ctx context.Context) {
+	defer r.Memory.releaseSums(r)
 	defer r.stopCalls()
 	for {
 		leadership, err := r.Ledger.Replica.WaitForLeadership(ctx)

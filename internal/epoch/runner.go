@@ -45,22 +45,14 @@ var (
 	methodListStoredSamples = transport.Method{Name: "epoch.v1.ListStoredSamples", Background: true}
 )
 
-const (
-	// coresPerEpochCore is the number of a node's cores for each one that a kind of an epoch's work may take.
-	coresPerEpochCore = 2
-	// These divide Options.MemoryBytes. Attempts can overlap on a worker, a partial sum in transit exists
-	// in two copies, and a step takes about ten times its model.
-	sliceMemoryDivisor = 4
-	fetchMemoryDivisor = 8
-	stepMemoryDivisor  = 24
-)
+// coresPerEpochCore is the number of a node's cores for each one that a kind of an epoch's work may take.
+const coresPerEpochCore = 2
 
 // Options are the dependencies of a Runner.
 type Options struct {
 	NodeID   uint64
 	Interval time.Duration
-	// MemoryBytes bounds the sums and the steps of the task, apart from a few single models that are larger than their share of it.
-	MemoryBytes int64
+	Memory   *Memory
 	// StepBytes, if not 0, replaces the model's size as the cost of a step. Tests set it, so that the updates of small models are held.
 	StepBytes  int
 	Ledger     *replicated.Ledger
@@ -91,11 +83,9 @@ type Runner struct {
 	planning *semaphore.Weighted
 	sealed   *sealedEpoch
 
-	// arithmetic and summing keep an owner's and a worker's work on coreCount cores each, so that requests have the others.
-	arithmetic, summing *semaphore.Weighted
-	coreCount           int64
-	// fetching and stepping count an owner's bytes: of the partial sums in transit, and of the models that it steps.
-	fetching, stepping *semaphore.Weighted
+	// These keep an owner's additions and steps and a worker's sums on coreCount cores each, so that requests have the others.
+	arithmetic, stepping, summing *semaphore.Weighted
+	coreCount                     int64
 }
 
 // NewRunner registers the peer handlers. The caller runs Run.
@@ -109,8 +99,7 @@ func NewRunner(options Options) *Runner {
 		arithmetic:     semaphore.NewWeighted(coreCount),
 		summing:        semaphore.NewWeighted(coreCount),
 		coreCount:      coreCount,
-		fetching:       semaphore.NewWeighted(options.MemoryBytes / fetchMemoryDivisor),
-		stepping:       semaphore.NewWeighted(options.MemoryBytes / stepMemoryDivisor),
+		stepping:       semaphore.NewWeighted(coreCount),
 		planning:       semaphore.NewWeighted(1),
 		duration: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name:    "acfl_epoch_duration_seconds",

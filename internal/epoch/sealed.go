@@ -91,6 +91,7 @@ func (r *Runner) loadSealedEpoch(ctx context.Context, number, discardCount uint6
 		sealed.plan.MaxFormerEntryCount = min(sealed.plan.MaxFormerEntryCount, maxGroupCount)
 		sealed.groupWithoutBase = state.SelectGroupWithoutBase()
 		sealed.discards, r.sealed = discards, sealed
+		r.Memory.releaseSums(r)
 	}
 	return sealed, err
 }

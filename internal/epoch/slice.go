@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 )
 
@@ -19,12 +20,14 @@ type updateSlice struct {
 	digest uint64
 	// bodyBytes holds the size of the updates by seed. It is 0 for a seed that they only move.
 	bodyBytes map[uint64]int
+	// isRebuiltByOwner has the groups that the worker owns, and of which it rebuilds an update.
+	isRebuiltByOwner map[uint64]bool
 }
 
 // cutSlices returns the slice of each worker that has one. Every node derives the same slices from assignment.
 //
-// An update goes to its ingress, which has the payload in memory. If that is no worker, it goes to the owner of its
-// group: all owners then share the rebuilding, and a rebuilt payload crosses the links only once.
+// An update goes to its ingress, which has the payload in memory. If that is no worker or has evicted the payload, it goes to the
+// owner of its group: all owners then share the rebuilding, and a rebuilt payload crosses the links only once.
 func (e *sealedEpoch) cutSlices(assignment *epochpb.Assignment) map[uint64]*updateSlice {
 	workers, ownerOf := assignment.GetWorkers(), map[uint64]uint64{}
 	for owner, groups := range assignSeeds(listGroups(e.view), assignment.GetOwners()) {
@@ -32,25 +35,31 @@ func (e *sealedEpoch) cutSlices(assignment *epochpb.Assignment) map[uint64]*upda
 			ownerOf[group] = owner
 		}
 	}
+	isRebuilt := func(record *ledgerpb.Update) bool {
+		return !slices.Contains(workers, record.Ingress) || record.Stamp < assignment.FirstCachedStamps[record.Ingress]
+	}
 	totalRebuiltBytes := 0
 	for _, record := range e.view.SealedUpdates {
-		if !slices.Contains(workers, record.Ingress) {
+		if isRebuilt(record) {
 			totalRebuiltBytes += int(record.BodyBytes)
 		}
 	}
 	cut, rebuiltBytes := map[uint64]*updateSlice{}, map[uint64]int{}
 	for index, record := range e.view.SealedUpdates {
 		update, worker := &e.updates[index], record.Ingress
-		if !slices.Contains(workers, worker) {
+		if isRebuilt(record) {
 			if worker = ownerOf[update.Group]; rebuiltBytes[worker]*len(workers) >= maxRebuildMultiple*totalRebuiltBytes {
 				worker = slices.MinFunc(workers, func(left, right uint64) int { return rebuiltBytes[left] - rebuiltBytes[right] })
 			}
 			rebuiltBytes[worker] += int(record.BodyBytes)
 		}
 		if cut[worker] == nil {
-			cut[worker] = &updateSlice{bodyBytes: map[uint64]int{}}
+			cut[worker] = &updateSlice{bodyBytes: map[uint64]int{}, isRebuiltByOwner: map[uint64]bool{}}
 		}
 		slice := cut[worker]
+		if isRebuilt(record) && worker == ownerOf[update.Group] {
+			slice.isRebuiltByOwner[update.Group] = true
+		}
 		slice.updateIndexes = append(slice.updateIndexes, index)
 		slice.digest = xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, uint64(index)), slice.digest)
 		slice.bodyBytes[update.Group] += int(record.BodyBytes)

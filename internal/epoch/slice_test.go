@@ -15,7 +15,7 @@ import (
 
 const maxTestBodyBytes = 100
 
-var testNodes = rapid.Uint64Range(1, 8)
+var testNodes, testStamps = rapid.Uint64Range(1, 8), rapid.Uint64Range(0, 3)
 
 func drawSealedEpoch(t *rapid.T) *sealedEpoch {
 	sealed := &sealedEpoch{view: &ledger.View{Catalog: &ledgerpb.Catalog{}}}
@@ -26,6 +26,7 @@ func drawSealedEpoch(t *rapid.T) *sealedEpoch {
 	for range rapid.IntRange(0, 200).Draw(t, "updateCount") {
 		record := &ledgerpb.Update{
 			Ingress: testNodes.Draw(t, "ingress"), BodyBytes: rapid.Uint32Range(1, maxTestBodyBytes).Draw(t, "bodyBytes"),
+			Stamp: testStamps.Draw(t, "stamp"),
 		}
 		outcome := grouping.Outcome{Group: rapid.Uint64Range(1, groupCount).Draw(t, "group")}
 		sealed.view.SealedUpdates, sealed.updates = append(sealed.view.SealedUpdates, record), append(sealed.updates, grouping.Update{Outcome: outcome})
@@ -35,7 +36,10 @@ func drawSealedEpoch(t *rapid.T) *sealedEpoch {
 
 func drawAssignment(t *rapid.T) *epochpb.Assignment {
 	workers := rapid.SliceOfNDistinct(testNodes, 1, 8, rapid.ID).Draw(t, "workers")
-	return &epochpb.Assignment{Workers: workers, Owners: workers[:rapid.IntRange(1, len(workers)).Draw(t, "ownerCount")]}
+	return &epochpb.Assignment{
+		Workers: workers, Owners: workers[:rapid.IntRange(1, len(workers)).Draw(t, "ownerCount")],
+		FirstCachedStamps: rapid.MapOf(testNodes, testStamps).Draw(t, "firstCachedStamps"),
+	}
 }
 
 func TestEachUpdateIsInOneSliceAndRebuildingIsSpread(t *testing.T) {
@@ -45,10 +49,11 @@ func TestEachUpdateIsInOneSliceAndRebuildingIsSpread(t *testing.T) {
 		for worker, slice := range sealed.cutSlices(assignment) {
 			for _, index := range slice.updateIndexes {
 				record := sealed.view.SealedUpdates[index]
-				if sliceCounts[index]++; record.Ingress == worker && slices.Contains(assignment.Workers, worker) {
+				isCached := slices.Contains(assignment.Workers, record.Ingress) && record.Stamp >= assignment.FirstCachedStamps[record.Ingress]
+				if sliceCounts[index]++; record.Ingress == worker && isCached {
 					continue
 				}
-				if slices.Contains(assignment.Workers, record.Ingress) || !slices.Contains(assignment.Workers, worker) {
+				if isCached || !slices.Contains(assignment.Workers, worker) {
 					t.Fatalf("node %d sums an update of node %d", worker, record.Ingress)
 				}
 				rebuiltBytes[worker], totalBytes = rebuiltBytes[worker]+int(record.BodyBytes), totalBytes+int(record.BodyBytes)

@@ -84,20 +84,16 @@ func (s *seedSum) addTally(tally *ledgerpb.Tally) {
 	s.tally.Checksum += tally.GetChecksum()
 }
 
-// selectSummedGroups returns the groups whose deltas the worker of slice sums at once: the largest ones that fit in maxBytes,
-// unless their payloads are smaller than their sum. The worker reads the others' payloads again when their owner asks.
-func (e *sealedEpoch) selectSummedGroups(slice *updateSlice, maxBytes int) map[uint64]bool {
-	bodyBytes, sumBytes, isSummed := slice.bodyBytes, e.plan.CountDeltaSumBytes(), map[uint64]bool{}
-	compareGroups := func(left, right uint64) int {
+// listSummedGroups returns the groups whose deltas the worker of slice should sum at once, the largest first: those that it
+// owns and rebuilds, and those whose payloads are no smaller than their sum. It reads the others' payloads again when their owner asks.
+func (e *sealedEpoch) listSummedGroups(slice *updateSlice) []uint64 {
+	bodyBytes := slice.bodyBytes
+	groups := slices.SortedFunc(maps.Keys(bodyBytes), func(left, right uint64) int {
 		return cmp.Or(bodyBytes[right]-bodyBytes[left], cmp.Compare(left, right))
-	}
-	for _, group := range slices.SortedFunc(maps.Keys(bodyBytes), compareGroups) {
-		if maxBytes -= sumBytes; maxBytes < 0 || bodyBytes[group] < sumBytes {
-			break
-		}
-		isSummed[group] = true
-	}
-	return isSummed
+	})
+	return slices.DeleteFunc(groups, func(group uint64) bool {
+		return bodyBytes[group] < e.plan.CountDeltaSumBytes() && !slice.isRebuiltByOwner[group]
+	})
 }
 
 func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.SumSliceRequest) (*epochpb.SumSliceReply, error) {
@@ -141,7 +137,8 @@ const (
 
 func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, slice *updateSlice) (*sliceSum, error) {
 	sum, updateIndexes := &sliceSum{digest: slice.digest, seeds: seedSums{}}, slice.updateIndexes
-	isSampled, isSummed := sealed.selectSamples(updateIndexes), sealed.selectSummedGroups(slice, int(r.MemoryBytes/sliceMemoryDivisor))
+	isSampled, summedGroups := sealed.selectSamples(updateIndexes), sealed.listSummedGroups(slice)
+	summedGroups = summedGroups[:r.Memory.reserveSums(r, len(summedGroups), sealed.plan.CountDeltaSumBytes())]
 	// Consecutive updates of one group find its sum in the processor's cache. The busiest groups take longest, and are first.
 	bodyBytes, totalBytes := slice.bodyBytes, 0
 	updateIndexes = slices.SortedStableFunc(slices.Values(updateIndexes), func(left, right int) int {
@@ -161,7 +158,11 @@ func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, slice *updat
 			part := &sliceSum{seeds: seedSums{}}
 			partMissing, partCorrupt, err := r.newUpdateReader(partContext, sealed)(partIndexes, func(updateIndex int, data []byte) error {
 				defer r.recordWork(sealed, workUnit{kind: workSummedUpdate, id: uint64(updateIndex)})
-				return part.addUpdate(sealed, updateIndex, data, isSummed[sealed.updates[updateIndex].Group], isSampled[updateIndex])
+				isSummed := slices.Contains(summedGroups, sealed.updates[updateIndex].Group)
+				if !isSummed {
+					r.Payloads.CachePayload(catalog.GetPayloadKey(sealed.view.SealedUpdates[updateIndex]), data)
+				}
+				return part.addUpdate(sealed, updateIndex, data, isSummed, isSampled[updateIndex])
 			})
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -63,10 +63,11 @@ func sumTestSlice(t *testing.T, maxModelCount, parameterCount int) *testSlice {
 	slice := s.sealed.cutSlices(&epochpb.Assignment{Workers: []uint64{1}, Owners: []uint64{1}})[1]
 	s.sliceSum = &sliceSum{digest: slice.digest, seeds: seedSums{}}
 	s.sealed.plan, s.sealed.sum = state.PlanEpoch(s.sealed.updates, nil, 0), s.sliceSum
-	isSummed := s.sealed.selectSummedGroups(slice, maxModelCount*s.sealed.plan.CountDeltaSumBytes())
+	summedGroups := s.sealed.listSummedGroups(slice)
+	summedGroups = summedGroups[:min(maxModelCount, len(summedGroups))]
 	for index, body := range s.bodies {
 		part := &sliceSum{seeds: seedSums{}}
-		require.NoError(t, part.addUpdate(s.sealed, index, body, isSummed[s.sealed.updates[index].Group], false))
+		require.NoError(t, part.addUpdate(s.sealed, index, body, slices.Contains(summedGroups, s.sealed.updates[index].Group), false))
 		s.addPart(part)
 		s.sealed.plan.AddDelta(s.expected.getVectors(s.sealed.updates[index].Group), index, require.Value(parsed.ParseUpdate(body)))
 	}

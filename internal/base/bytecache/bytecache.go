@@ -13,6 +13,9 @@ type entry[Key comparable] struct {
 
 // Cache evicts the least recently used entries. It is safe for concurrent use.
 type Cache[Key comparable] struct {
+	// OnEvict, if set before the first use, is called for each entry that the limit removes. It must not use the cache.
+	OnEvict func(Key)
+
 	mutex     sync.Mutex
 	freeBytes int64
 	// recency holds entry values, the most recent first.
@@ -57,7 +60,9 @@ func (c *Cache[Key]) Add(key Key, data []byte) {
 	c.elements[key] = c.recency.PushFront(entry[Key]{key, data})
 	c.freeBytes -= int64(cap(data))
 	for c.freeBytes < 0 && c.recency.Len() > 0 {
-		c.removeElement(c.recency.Back())
+		if evicted := c.removeElement(c.recency.Back()); c.OnEvict != nil {
+			c.OnEvict(evicted)
+		}
 	}
 }
 
@@ -86,8 +91,9 @@ func (c *Cache[Key]) DemoteFunc(matches func(Key) bool) {
 	}
 }
 
-func (c *Cache[Key]) removeElement(element *list.Element) {
+func (c *Cache[Key]) removeElement(element *list.Element) Key {
 	removed := c.recency.Remove(element).(entry[Key])
 	delete(c.elements, removed.key)
 	c.freeBytes += int64(cap(removed.data))
+	return removed.key
 }

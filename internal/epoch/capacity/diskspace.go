@@ -9,6 +9,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/epoch/capacity/capacitypb"
 	"github.com/acfl/acfl/internal/storage/catalog"
+	"github.com/acfl/acfl/internal/storage/segment"
 )
 
 const (
@@ -58,7 +59,7 @@ func (m *Monitor) GetGroupLimits(ctx context.Context, state *catalog.State) (max
 
 // measureExclusiveBytes returns Report.ExclusiveDiskBytes.
 func (m *Monitor) measureExclusiveBytes() int64 {
-	state, space, ledgerBytes := m.Catalog.GetLoaded(), m.Payloads.GetSpace(), m.Reserve.disk.sumLedgerBytes()
+	state, space, ledgerBytes := m.Catalog.GetLoaded(), m.getPayloadSpace(), m.Reserve.disk.sumLedgerBytes()
 	if state == nil || space.TotalBytes == 0 {
 		return 0
 	}
@@ -67,6 +68,17 @@ func (m *Monitor) measureExclusiveBytes() int64 {
 		return 0
 	}
 	return max(1, space.TotalBytes-ledgerBytes)
+}
+
+// getPayloadSpace counts the partial uploads of all tasks as available space, since they yield to all other data.
+func (m *Monitor) getPayloadSpace() segment.Space {
+	space := m.Payloads.GetSpace()
+	for _, task := range m.Reserve.disk.listTasks() {
+		if monitor := task.monitor.Load(); monitor != nil {
+			space.AvailableBytes += monitor.GetSpoolBytes()
+		}
+	}
+	return space
 }
 
 func (m *Monitor) getDiskBytes() int64 {

@@ -8,7 +8,7 @@ import (
 
 // An epoch of a large task can take longer than any fixed timeout. So the nodes count the units of work that they complete,
 // and an epoch is stalled only if no count has grown for StallTimeout. A repeated unit is not counted,
-// so attempts that keep failing are no progress.
+// so attempts that keep failing are no progress. Only its publication ends the stall of an epoch.
 
 // voterProgress is the highest progress that a voter has reported, and the time at which this node learned of it.
 type voterProgress struct {
@@ -25,8 +25,10 @@ func (m *Monitor) RecordProgress(epoch uint64, unitCount int) {
 func (m *Monitor) observeProgress(voter uint64, reported *capacitypb.Progress) {
 	known, epoch := m.progress[voter], reported.GetEpoch()
 	if epoch > m.limiter.version && (epoch != known.GetEpoch() || reported.UnitCount > known.GetUnitCount()) {
-		m.limiter.progressTime = time.Now()
-		m.progress[voter] = voterProgress{reported, m.limiter.progressTime}
+		m.progress[voter] = voterProgress{reported, time.Now()}
+		if !m.limiter.isStalled(time.Now()) {
+			m.limiter.progressTime = time.Now()
+		}
 	}
 }
 

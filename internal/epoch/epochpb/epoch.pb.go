@@ -80,9 +80,11 @@ type Assignment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Workers []uint64               `protobuf:"varint,1,rep,packed,name=workers,proto3" json:"workers,omitempty"`
 	// Each of them is also a worker.
-	Owners        []uint64 `protobuf:"varint,2,rep,packed,name=owners,proto3" json:"owners,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owners []uint64 `protobuf:"varint,2,rep,packed,name=owners,proto3" json:"owners,omitempty"`
+	// By worker, the stamp from which it has its own payloads in memory. Only format 6 has any.
+	FirstCachedStamps map[uint64]uint64 `protobuf:"bytes,3,rep,name=first_cached_stamps,json=firstCachedStamps,proto3" json:"first_cached_stamps,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -125,6 +127,13 @@ func (x *Assignment) GetWorkers() []uint64 {
 func (x *Assignment) GetOwners() []uint64 {
 	if x != nil {
 		return x.Owners
+	}
+	return nil
+}
+
+func (x *Assignment) GetFirstCachedStamps() map[uint64]uint64 {
+	if x != nil {
+		return x.FirstCachedStamps
 	}
 	return nil
 }
@@ -818,11 +827,15 @@ var File_internal_epoch_epochpb_epoch_proto protoreflect.FileDescriptor
 const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/epoch/epochpb/epoch.proto\x12\n" +
-	"acfl.epoch\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\">\n" +
+	"acfl.epoch\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\"\xe3\x01\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\x04R\aworkers\x12\x16\n" +
-	"\x06owners\x18\x02 \x03(\x04R\x06owners\"\x84\x01\n" +
+	"\x06owners\x18\x02 \x03(\x04R\x06owners\x12]\n" +
+	"\x13first_cached_stamps\x18\x03 \x03(\v2-.acfl.epoch.Assignment.FirstCachedStampsEntryR\x11firstCachedStamps\x1aD\n" +
+	"\x16FirstCachedStampsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x84\x01\n" +
 	"\x0fSumSliceRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
 	"\n" +
@@ -898,7 +911,7 @@ func file_internal_epoch_epochpb_epoch_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_epoch_epochpb_epoch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_epoch_epochpb_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_epoch_epochpb_epoch_proto_goTypes = []any{
 	(StepMode)(0),                 // 0: acfl.epoch.StepMode
 	(*Assignment)(nil),            // 1: acfl.epoch.Assignment
@@ -914,29 +927,31 @@ var file_internal_epoch_epochpb_epoch_proto_goTypes = []any{
 	(*PartialSum)(nil),            // 11: acfl.epoch.PartialSum
 	(*ProbeLinksRequest)(nil),     // 12: acfl.epoch.ProbeLinksRequest
 	(*ProbeLinksReply)(nil),       // 13: acfl.epoch.ProbeLinksReply
-	nil,                           // 14: acfl.epoch.PartialSum.VectorsEntry
-	nil,                           // 15: acfl.epoch.PartialSum.PayloadsEntry
-	nil,                           // 16: acfl.epoch.ProbeLinksReply.EchoedBytesEntry
-	(*ledgerpb.Seed)(nil),         // 17: acfl.ledger.Seed
-	(*ledgerpb.Tally)(nil),        // 18: acfl.ledger.Tally
+	nil,                           // 14: acfl.epoch.Assignment.FirstCachedStampsEntry
+	nil,                           // 15: acfl.epoch.PartialSum.VectorsEntry
+	nil,                           // 16: acfl.epoch.PartialSum.PayloadsEntry
+	nil,                           // 17: acfl.epoch.ProbeLinksReply.EchoedBytesEntry
+	(*ledgerpb.Seed)(nil),         // 18: acfl.ledger.Seed
+	(*ledgerpb.Tally)(nil),        // 19: acfl.ledger.Tally
 }
 var file_internal_epoch_epochpb_epoch_proto_depIdxs = []int32{
-	1,  // 0: acfl.epoch.SumSliceRequest.assignment:type_name -> acfl.epoch.Assignment
-	6,  // 1: acfl.epoch.GetSamplesReply.samples:type_name -> acfl.epoch.Sample
-	1,  // 2: acfl.epoch.AdvanceSeedsRequest.assignment:type_name -> acfl.epoch.Assignment
-	0,  // 3: acfl.epoch.AdvanceSeedsRequest.mode:type_name -> acfl.epoch.StepMode
-	17, // 4: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
-	18, // 5: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
-	11, // 6: acfl.epoch.GetPartialSumsReply.sums:type_name -> acfl.epoch.PartialSum
-	18, // 7: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
-	14, // 8: acfl.epoch.PartialSum.vectors:type_name -> acfl.epoch.PartialSum.VectorsEntry
-	15, // 9: acfl.epoch.PartialSum.payloads:type_name -> acfl.epoch.PartialSum.PayloadsEntry
-	16, // 10: acfl.epoch.ProbeLinksReply.echoed_bytes:type_name -> acfl.epoch.ProbeLinksReply.EchoedBytesEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 0: acfl.epoch.Assignment.first_cached_stamps:type_name -> acfl.epoch.Assignment.FirstCachedStampsEntry
+	1,  // 1: acfl.epoch.SumSliceRequest.assignment:type_name -> acfl.epoch.Assignment
+	6,  // 2: acfl.epoch.GetSamplesReply.samples:type_name -> acfl.epoch.Sample
+	1,  // 3: acfl.epoch.AdvanceSeedsRequest.assignment:type_name -> acfl.epoch.Assignment
+	0,  // 4: acfl.epoch.AdvanceSeedsRequest.mode:type_name -> acfl.epoch.StepMode
+	18, // 5: acfl.epoch.AdvanceSeedsReply.seeds:type_name -> acfl.ledger.Seed
+	19, // 6: acfl.epoch.AdvanceSeedsReply.tallies:type_name -> acfl.ledger.Tally
+	11, // 7: acfl.epoch.GetPartialSumsReply.sums:type_name -> acfl.epoch.PartialSum
+	19, // 8: acfl.epoch.PartialSum.tally:type_name -> acfl.ledger.Tally
+	15, // 9: acfl.epoch.PartialSum.vectors:type_name -> acfl.epoch.PartialSum.VectorsEntry
+	16, // 10: acfl.epoch.PartialSum.payloads:type_name -> acfl.epoch.PartialSum.PayloadsEntry
+	17, // 11: acfl.epoch.ProbeLinksReply.echoed_bytes:type_name -> acfl.epoch.ProbeLinksReply.EchoedBytesEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_epoch_epochpb_epoch_proto_init() }
@@ -950,7 +965,7 @@ func file_internal_epoch_epochpb_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_epoch_epochpb_epoch_proto_rawDesc), len(file_internal_epoch_epochpb_epoch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,6 +23,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
 	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/epoch"
 	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/migration"
@@ -31,6 +32,7 @@ import (
 	"github.com/acfl/acfl/internal/serve/coordinator"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
+	"github.com/acfl/acfl/internal/storage/payload"
 	"github.com/acfl/acfl/internal/storage/spool"
 )
 
@@ -139,6 +141,8 @@ type Node struct {
 	disk        capacity.Disk
 	vectors     *blob.Cache
 	models      *catalog.BodyMemory
+	payloads    *payload.Cache
+	epochMemory *epoch.Memory
 	taskSet     coordinator.TaskSet
 	bodyMemory  *spool.Memory
 	defaultTask *runningTask
@@ -167,6 +171,8 @@ func Start(options Options) (*Node, error) {
 	}
 	node.bodyMemory = spool.NewMemory(options.MaxBufferedBytes, ledger.MaxTaskCount, options.Registerer)
 	node.vectors = blob.NewCache(options.getMemoryShareBytes())
+	node.payloads = payload.NewCache(options.getMemoryShareBytes())
+	node.epochMemory = epoch.NewMemory(options.getMemoryShareBytes())
 	if err := node.startComponents(options); err != nil {
 		return nil, errors.Join(err, node.Close())
 	}

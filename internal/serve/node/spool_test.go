@@ -64,3 +64,23 @@ func TestReceiptFromAnotherNodeEndsPartialUpload(t *testing.T) {
 		require.True(c, c.getCoordinator(3).Spool.GetFileBytes() > 0, "node 3 has deleted the part of the next update")
 	})
 }
+
+func TestPartialUploadsTakeNoSpaceFromThePlan(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		const bodyBytes = 8 << 20
+		for id := range c.nodes {
+			c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetPublicationBytes()+4*bodyBytes)
+		}
+		expected := require.Value(c.getCoordinator(1).Capacity.ReadDiskBytes(c.ctx))
+		for id := range c.nodes {
+			body := c.getCoordinator(id).Spool.NewBody("alice", 2*bodyBytes)
+			body.SetName("name", 1)
+			require.Value(body.Write(make([]byte, bodyBytes)))
+			body.Close(true)
+		}
+		time.Sleep(3 * time.Second)
+		actual := require.Value(c.getCoordinator(1).Capacity.ReadDiskBytes(c.ctx))
+		require.True(c, c.getCoordinator(1).Spool.GetFileBytes() == bodyBytes && max(actual-expected, expected-actual) < bodyBytes/8,
+			"the plan has %d bytes beside a partial upload, and %d without it", actual, expected)
+	})
+}

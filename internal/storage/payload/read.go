@@ -8,7 +8,7 @@ import (
 	"github.com/acfl/acfl/internal/base/bufferpool"
 )
 
-// maxConcurrentFetches bounds the payloads that one Read holds in memory. It
+// maxConcurrentFetches bounds the payloads that one Read holds in memory, and those that a store fetches. It
 // covers the bandwidth-delay product of several peers.
 const maxConcurrentFetches = 64
 
@@ -50,9 +50,6 @@ func (s *Store) Read(
 			index := uncached[startedCount]
 			fetches.Go(func() {
 				data, err := s.fetchPayload(ctx, keys[index], voters)
-				if err == nil {
-					s.cache.rebuilt.Add(keys[index], data) // A substitute for the ingress reads a payload twice, too.
-				}
 				outcomes <- fetched{index, data, err}
 			})
 		}
@@ -72,6 +69,10 @@ func (s *Store) Read(
 
 // fetchPayload asks one node, normally this one, to learn the encoding, and then as many as it lacks shards.
 func (s *Store) fetchPayload(ctx context.Context, key Key, nodes []uint64) ([]byte, error) {
+	if err := s.fetching.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.fetching.Release(1)
 	a := key.newAssembler()
 	var replies [][]byte
 	err := s.fetchSelector.GatherReplies(ctx, s.fetchSelector.RankNodes(nodes).Nodes, func(reply []byte) int {

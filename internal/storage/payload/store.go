@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/acfl/acfl/internal/base/bufferpool"
 	"github.com/acfl/acfl/internal/cluster/transport"
@@ -36,7 +37,8 @@ const defaultCacheBytes = 1 << 30
 //	fetch request: key         reply: the node's fragments of that payload
 var (
 	storeMethod = transport.Method{Name: "payload.store.2", Bulk: true}
-	fetchMethod = transport.Method{Name: "payload.fetch.2", Bulk: true}
+	// No client waits for a fetch, and an epoch starts thousands at once.
+	fetchMethod = transport.Method{Name: "payload.fetch.2", Background: true}
 )
 
 // Options configures a Store.
@@ -53,8 +55,8 @@ type Options struct {
 	// nodes; turn it on when latency between sites matters more than bandwidth.
 	// See journal/payload-coding.md.
 	WholeCopies bool
-	// CacheBytes limits the payloads in memory. Zero means 1 GiB.
-	CacheBytes int64
+	// Cache may be nil, and then the store has its own of 1 GiB.
+	Cache *Cache
 	// GetLeader, if set, returns the consensus leader or 0. Every request waits for
 	// the leader, so it is the last choice as a storage node. See journal/leader-load.md.
 	GetLeader func() uint64
@@ -67,13 +69,14 @@ type Store struct {
 	nodeID          uint64
 	transport       *transport.Transport
 	records         *segment.Store
-	cache           *cache
+	cache           *storeCache
 	dataShardLimit  int
 	isLightlyLoaded func() bool
 	writer          *quorum.Writer
 	sender          *sender
 	margins         *marginTracker
 	fetchSelector   *placement.Selector
+	fetching        *semaphore.Weighted
 	metrics         metrics
 	ctx             context.Context
 	cancel          context.CancelFunc
@@ -98,12 +101,16 @@ func Open(options Options) (*Store, error) {
 		transport:      options.Transport,
 		records:        records,
 		fence:          &fence{},
-		cache:          newCache(cmp.Or(options.CacheBytes, defaultCacheBytes)),
+		cache:          &storeCache{shared: cmp.Or(options.Cache, NewCache(defaultCacheBytes))},
 		dataShardLimit: erasure.MaxDataShards,
 		sender:         newSender(placement.NewSelector(options.Transport, options.NodeID, storeMethod), options.Transport),
 		margins:        newMarginTracker(options.Transport.IsReachable),
 		metrics:        newMetrics(options.Registerer),
+		fetching:       semaphore.NewWeighted(maxConcurrentFetches),
 		fetchSelector:  placement.NewSelector(options.Transport, options.NodeID, fetchMethod),
+	}
+	for _, key := range records.ListKeys() {
+		s.cache.recordAbsence(decodeKey([keyBytes]byte(key[:])).Stamp)
 	}
 	s.isLightlyLoaded = func() bool { return s.transport.GetFlushInterval() == 0 && !s.transport.IsHeavilyLoaded() }
 	s.sender.selector.GetBusyNode = options.GetLeader
@@ -124,6 +131,7 @@ func Open(options Options) (*Store, error) {
 func (s *Store) Close() error {
 	s.cancel()
 	s.goroutines.Wait()
+	s.cache.dropPayloads(func(Key) bool { return true })
 	return s.records.Close()
 }
 

@@ -17,6 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sync/errgroup"
 
+	"pgregory.net/rapid"
+
 	"github.com/acfl/acfl/internal/storage/erasure"
 	"github.com/acfl/acfl/internal/storage/segment"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -277,7 +279,11 @@ func TestLaggingStorageNodeIsHedgedAtOnceUntilItRecovers(t *testing.T) {
 func TestRebuiltPayloadIsFetchedOnce(t *testing.T) {
 	runUnderHeavyLoad(t, 5, func(_ *testing.T, c *testCluster) {
 		c.replicatePayloads(1, 3)
-		c.expectAllPayloads(2)
+		reader := c.Nodes[2].Store
+		require.Value(reader.Read(c.t.Context(), c.keys, c.Voters, func(index int, data []byte) error {
+			reader.CachePayload(c.keys[index], data)
+			return nil
+		}))
 		c.CrashNodes(1, 3, 4, 5)
 		c.expectAllPayloads(2)
 	})
@@ -518,29 +524,37 @@ func TestReadStopsOnVisitorErrorAndCancellation(t *testing.T) {
 	})
 }
 
-func TestRebuiltPayloadEvictsOnlyRebuiltOnes(t *testing.T) {
-	c := newCache(100 * rebuiltCacheDivisor)
-	c.addPayload(Key{}, make([]byte, 100*(rebuiltCacheDivisor-1)))
-	c.rebuilt.Add(Key{Stamp: 1}, make([]byte, 100))
-	c.rebuilt.Add(Key{Stamp: 2}, make([]byte, 100))
-	for stamp, expected := range []bool{true, false, true} {
-		if _, exists := c.getPayload(Key{Stamp: uint64(stamp)}); exists != expected {
-			t.Errorf("presence of stamp %d is %t", stamp, exists)
+func TestStoresShareOneCacheAndKnowTheirFirstCachedStamp(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const limitBytes = 1000
+		shared := NewCache(limitBytes)
+		stores, ownKeys := [2]*Store{{cache: &storeCache{shared: shared}}, {cache: &storeCache{shared: shared}}}, [2][]Key{}
+		var keys []Key
+		for index := range rapid.IntRange(1, 50).Draw(t, "count") {
+			storeIndex, key := rapid.IntRange(0, 1).Draw(t, "store"), Key{Stamp: uint64(index / 3), Attempt: [16]byte{byte(index)}}
+			data := make([]byte, rapid.IntRange(1, 300).Draw(t, "size"))
+			if keys = append(keys, key); rapid.Bool().Draw(t, "is rebuilt") {
+				stores[storeIndex].CachePayload(key, data)
+			} else {
+				stores[storeIndex].cache.addPayload(key, data)
+				ownKeys[storeIndex] = append(ownKeys[storeIndex], key)
+			}
 		}
-	}
-}
-
-func TestCacheRespectsItsLimit(t *testing.T) {
-	c := newCache(300)
-	for stamp := range uint64(4) {
-		if stamp == 3 {
-			c.dropPayloads(func(key Key) bool { return key.Stamp == 0 })
+		byteCount := 0
+		for storeIndex, store := range stores {
+			var expectedStamp uint64
+			for _, key := range keys {
+				data, exists := store.cache.getPayload(key)
+				if byteCount += len(data); !exists && slices.Contains(ownKeys[storeIndex], key) {
+					expectedStamp = key.Stamp + 1
+				}
+			}
+			if actual := store.GetFirstCachedStamp(); actual != expectedStamp {
+				t.Fatalf("the first cached stamp of store %d is %d, expected %d", storeIndex, actual, expectedStamp)
+			}
 		}
-		c.addPayload(Key{Stamp: stamp}, make([]byte, 100))
-	}
-	for stamp, expected := range []bool{false, true, false, true} {
-		if _, exists := c.getPayload(Key{Stamp: uint64(stamp)}); exists != expected {
-			t.Errorf("presence of stamp %d is %t", stamp, exists)
+		if byteCount > limitBytes {
+			t.Fatalf("the stores cache %d bytes, expected at most %d", byteCount, limitBytes)
 		}
-	}
+	})
 }

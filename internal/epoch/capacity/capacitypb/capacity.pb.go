@@ -36,9 +36,11 @@ type Report struct {
 	// 0 unless the task lacks the space for its reserve: the size that its files could reach if the disk held nothing else but the ledger.
 	ExclusiveDiskBytes int64 `protobuf:"varint,7,opt,name=exclusive_disk_bytes,json=exclusiveDiskBytes,proto3" json:"exclusive_disk_bytes,omitempty"`
 	// What the node has done of the last epoch in which it had work.
-	Progress      *Progress `protobuf:"bytes,8,opt,name=progress,proto3" json:"progress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Progress *Progress `protobuf:"bytes,8,opt,name=progress,proto3" json:"progress,omitempty"`
+	// payload.Store.GetFirstCachedStamp.
+	FirstCachedStamp uint64 `protobuf:"varint,9,opt,name=first_cached_stamp,json=firstCachedStamp,proto3" json:"first_cached_stamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -118,6 +120,13 @@ func (x *Report) GetProgress() *Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *Report) GetFirstCachedStamp() uint64 {
+	if x != nil {
+		return x.FirstCachedStamp
+	}
+	return 0
 }
 
 // Progress counts the distinct units of work that one node has completed in one epoch.
@@ -351,7 +360,7 @@ var File_internal_epoch_capacity_capacitypb_capacity_proto protoreflect.FileDesc
 
 const file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc = "" +
 	"\n" +
-	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"\xc9\x02\n" +
+	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"\xf7\x02\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x01 \x01(\bR\tisCurrent\x12&\n" +
@@ -361,7 +370,8 @@ const file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\x06 \x01(\x03R\tdiskBytes\x120\n" +
 	"\x14exclusive_disk_bytes\x18\a \x01(\x03R\x12exclusiveDiskBytes\x123\n" +
-	"\bprogress\x18\b \x01(\v2\x17.acfl.capacity.ProgressR\bprogressJ\x04\b\x04\x10\x05\"?\n" +
+	"\bprogress\x18\b \x01(\v2\x17.acfl.capacity.ProgressR\bprogress\x12,\n" +
+	"\x12first_cached_stamp\x18\t \x01(\x04R\x10firstCachedStampJ\x04\b\x04\x10\x05\"?\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +

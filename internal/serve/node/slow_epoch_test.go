@@ -1,0 +1,91 @@
+package node
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/epoch/capacity"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// runSlowEpoch publishes an epoch in which each owner steps several groups in turn, and reads their buffers slowly.
+// It calls observe once a second, and returns the number of failed attempts.
+func runSlowEpoch(t *testing.T, observe func(c *testCluster, second int)) (failureCount int) {
+	const readDuration, communityCount = 500 * time.Millisecond, 100
+	const updateCount = 2 * communityCount
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, testNodeCount)
+		var isSlow atomic.Bool
+		var registries []*prometheus.Registry
+		c.configureNodes(func(o *Options) {
+			registry := prometheus.NewRegistry()
+			o.Grouping.InitialSeeds = 128
+			// No vector fits in the cache.
+			o.MemoryBytes, o.Registerer, registries = 1024, registry, append(registries, registry)
+			o.FS = errorfs.Wrap(o.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isSlow.Load() && operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, blobDirectory) {
+					time.Sleep(readDuration)
+				}
+				return nil
+			}))
+		})
+		c.formatNodes()
+		c.startNodes()
+		c.createTask("w")
+		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
+		var epoch uint64
+		for index := range updateCount {
+			if index == communityCount {
+				c.flushEpoch(1)
+			}
+			request := c.prepareUpload(1, index%communityCount, index%testParameterCount)
+			request.Sequence = uint64(1 + index)
+			epoch = c.sendUpload(uint64(1+index%testNodeCount), request).Epoch
+		}
+		time.Sleep(5 * time.Second)
+		isSlow.Store(true)
+		startTime := time.Now()
+		require.Value(c.getCoordinator(1).Ledger.RequestSeal(c.ctx, 0, false))
+		for second := 0; c.getCoordinator(1).GetStatus().Version < epoch; second++ {
+			require.True(c, second < 600, "epoch %d is unpublished after 10 minutes", epoch)
+			observe(c, second)
+			time.Sleep(time.Second)
+		}
+		require.True(c, time.Since(startTime) > capacity.StallTimeout, "the epoch took only %v", time.Since(startTime))
+		failureCount = countEpochFailures(registries)
+		isSlow.Store(false)
+		time.Sleep(time.Minute) // The slow reads end.
+		c.expectUpdateCounts(updateCount, updateCount)
+	})
+	return failureCount
+}
+
+func TestSlowEpochThatProgressesIsNeitherRepeatedNorStalled(t *testing.T) {
+	failureCount := runSlowEpoch(t, func(c *testCluster, second int) {
+		for id := range c.nodes {
+			node := c.getCoordinator(id)
+			_, err := node.AdmitUpload(c.ctx, "new client", 1)
+			require.True(c, err == nil && node.GetStatus().StalledEpoch == 0,
+				"after %d s, node %d has the stalled epoch %d and the refusal %v", second, id, node.GetStatus().StalledEpoch, err)
+		}
+	})
+	require.True(t, failureCount == 0, "%d attempts failed, expected 0", failureCount)
+}
+
+// No leader has the time for a whole attempt.
+func TestLeadershipTransfersKeepTheRunningWork(t *testing.T) {
+	failureCount := runSlowEpoch(t, func(c *testCluster, second int) {
+		if second%10 == 9 {
+			leader := c.getLeaderID()
+			require.NoError(c, c.nodes[leader].ledger.Replica.OfferLeadership(c.ctx, leader%testNodeCount+1))
+		}
+	})
+	require.True(t, failureCount == 0, "%d attempts failed, expected 0", failureCount)
+}
