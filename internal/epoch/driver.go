@@ -45,7 +45,8 @@ type driver struct {
 // Run drives the epochs whenever this node leads, until ctx ends.
 func (r *Runner) Run(ctx context.Context) {
 	defer r.Memory.releaseSums(r)
-	defer r.stopCalls()
+	defer r.sumCall.close()
+	defer r.advanceCall.close()
 	for {
 		leadership, err := r.Ledger.Replica.WaitForLeadership(ctx)
 		if err != nil {

@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -13,75 +14,82 @@ const handoverTimeout = 2 * time.Second
 
 // callHandover lets a new leader take over a running call of the previous one, so that a transfer of the leadership discards no work.
 // Any other request cancels the running call. That includes a repetition by the same leader, since that call may be stuck.
-// The zero value is valid, and is safe for concurrent use.
+// It is safe for concurrent use.
 type callHandover[Request, Reply proto.Message] struct {
-	mutex   sync.Mutex
-	running *sharedCall[Request, Reply]
+	handle func(context.Context, Request) (Reply, error)
+
+	// mutex guards the remaining fields, and those of last that are not immutable.
+	mutex      sync.Mutex
+	last       *sharedCall[Request, Reply]
+	isClosed   bool
+	goroutines sync.WaitGroup
 }
 
 type sharedCall[Request, Reply proto.Message] struct {
 	request Request
-	cancel  context.CancelFunc
-	// leader is the last one that has sent request. callHandover.mutex guards it.
+	// ctx also ends when the work has returned.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// leader is the last one that has sent request. expiry is not nil while that leader does not wait.
 	leader uint64
+	expiry *time.Timer
 	// reply and err are valid once done is closed.
 	done  chan struct{}
 	reply Reply
 	err   error
 }
 
-// wrapHandler returns a handler that calls handle at most until lifetime ends.
-func (h *callHandover[Request, Reply]) wrapHandler(
-	lifetime context.Context, handle func(context.Context, uint64, Request) (Reply, error),
-) func(context.Context, uint64, Request) (Reply, error) {
-	return func(ctx context.Context, leader uint64, request Request) (Reply, error) {
-		workContext, cancel := context.WithCancel(lifetime)
-		defer cancel()
-		call, isNew := h.joinCall(leader, request, cancel)
-		defer context.AfterFunc(ctx, func() { h.abandonCall(call, leader) })()
-		if isNew {
-			call.reply, call.err = handle(workContext, leader, request)
-			h.finishCall(call)
-		}
-		<-call.done
+// serveCall is the peer handler.
+func (h *callHandover[Request, Reply]) serveCall(ctx context.Context, leader uint64, request Request) (reply Reply, _ error) {
+	call := h.joinCall(leader, request)
+	if call == nil {
+		return reply, errors.New("the task is closed")
+	}
+	select {
+	case <-call.done:
 		return call.reply, call.err
+	case <-ctx.Done():
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		if call.leader == leader && call.expiry == nil {
+			call.expiry = time.AfterFunc(handoverTimeout, call.cancel)
+		}
+		return reply, ctx.Err()
 	}
 }
 
-func (h *callHandover[Request, Reply]) joinCall(
-	leader uint64, request Request, cancel context.CancelFunc,
-) (_ *sharedCall[Request, Reply], isNew bool) {
+// joinCall returns nil after close.
+func (h *callHandover[Request, Reply]) joinCall(leader uint64, request Request) *sharedCall[Request, Reply] {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if call := h.running; call != nil {
-		if call.leader != leader && proto.Equal(call.request, request) {
-			call.leader = leader
-			return call, false
+	if h.isClosed {
+		return nil
+	}
+	if call := h.last; call != nil {
+		isRunning := call.ctx.Err() == nil && (call.expiry == nil || call.expiry.Stop())
+		if isRunning && call.leader != leader && proto.Equal(call.request, request) {
+			call.leader, call.expiry = leader, nil
+			return call
 		}
 		call.cancel()
 	}
-	h.running = &sharedCall[Request, Reply]{request: request, cancel: cancel, leader: leader, done: make(chan struct{})}
-	return h.running, true
+	call := &sharedCall[Request, Reply]{request: request, leader: leader, done: make(chan struct{})}
+	call.ctx, call.cancel = context.WithCancel(context.Background())
+	h.last = call
+	h.goroutines.Go(func() {
+		defer close(call.done)
+		defer call.cancel()
+		call.reply, call.err = h.handle(call.ctx, request)
+	})
+	return call
 }
 
-// abandonCall cancels call after handoverTimeout, unless a leader other than that one has taken it over.
-func (h *callHandover[Request, Reply]) abandonCall(call *sharedCall[Request, Reply], leader uint64) {
-	select {
-	case <-call.done:
-	case <-time.After(handoverTimeout):
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		if call.leader == leader && h.running == call {
-			h.running = nil
-			call.cancel()
-		}
-	}
-}
-
-func (h *callHandover[Request, Reply]) finishCall(call *sharedCall[Request, Reply]) {
+// close cancels the running calls, and waits for them.
+func (h *callHandover[Request, Reply]) close() {
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if close(call.done); h.running == call {
-		h.running = nil
+	if h.isClosed = true; h.last != nil {
+		h.last.cancel()
 	}
+	h.mutex.Unlock()
+	h.goroutines.Wait()
 }

@@ -11,7 +11,6 @@
 package epoch
 
 import (
-	"context"
 	"log/slog"
 	"runtime"
 	"sync/atomic"
@@ -77,7 +76,6 @@ type Runner struct {
 
 	sumCall     callHandover[*epochpb.SumSliceRequest, *epochpb.SumSliceReply]
 	advanceCall callHandover[*epochpb.AdvanceSeedsRequest, *epochpb.AdvanceSeedsReply]
-	stopCalls   context.CancelFunc
 
 	// planning guards sealed. It is not a mutex because its holder may wait for a peer.
 	planning *semaphore.Weighted
@@ -91,10 +89,8 @@ type Runner struct {
 // NewRunner registers the peer handlers. The caller runs Run.
 func NewRunner(options Options) *Runner {
 	metrics, coreCount := promauto.With(options.Registerer), int64(max(1, runtime.GOMAXPROCS(0)/coresPerEpochCore))
-	lifetime, stop := context.WithCancel(context.Background())
 	runner := &Runner{
 		Options:        options,
-		stopCalls:      stop,
 		payloadEncoder: newPayloadEncoder(),
 		arithmetic:     semaphore.NewWeighted(coreCount),
 		summing:        semaphore.NewWeighted(coreCount),
@@ -115,9 +111,10 @@ func NewRunner(options Options) *Runner {
 			Help: "Steps of a group that failed on this node, so that the epoch only buffered the group's updates.",
 		}),
 	}
-	transport.HandleProto(options.Transport, methodSumSlice, runner.sumCall.wrapHandler(lifetime, runner.handleSumSlice))
+	runner.sumCall.handle, runner.advanceCall.handle = runner.handleSumSlice, runner.handleAdvanceSeeds
+	transport.HandleProto(options.Transport, methodSumSlice, runner.sumCall.serveCall)
 	transport.HandleProto(options.Transport, methodGetPartialSums, runner.handleGetPartialSums)
-	transport.HandleProto(options.Transport, methodAdvanceSeeds, runner.advanceCall.wrapHandler(lifetime, runner.handleAdvanceSeeds))
+	transport.HandleProto(options.Transport, methodAdvanceSeeds, runner.advanceCall.serveCall)
 	transport.HandleProto(options.Transport, methodGetSamples, runner.handleGetSamples)
 	transport.HandleProto(options.Transport, methodListStoredSamples, runner.handleListStoredSamples)
 	transport.HandleProto(options.Transport, methodProbeLinks, runner.handleProbeLinks)

@@ -96,7 +96,7 @@ func (e *sealedEpoch) listSummedGroups(slice *updateSlice) []uint64 {
 	})
 }
 
-func (r *Runner) handleSumSlice(ctx context.Context, _ uint64, request *epochpb.SumSliceRequest) (*epochpb.SumSliceReply, error) {
+func (r *Runner) handleSumSlice(ctx context.Context, request *epochpb.SumSliceRequest) (*epochpb.SumSliceReply, error) {
 	sealed, err := r.loadSealedEpoch(ctx, request.Epoch, request.DiscardCount)
 	if err != nil {
 		return nil, err
