@@ -56,6 +56,7 @@ func (r *recorder) addWaitingUpdate(receipt api.Receipt, receiptTime time.Time) 
 func (r *recorder) recordGroups(list api.GroupList, now time.Time) (missingIDs []uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.countHeadChanges(list, now)
 	r.listedVersion, r.listedGroups = list.Version, map[uint64]api.Group{}
 	for _, group := range list.Groups {
 		r.listedGroups[group.ID] = group
@@ -82,6 +83,19 @@ func (r *recorder) recordGroups(list api.GroupList, now time.Time) (missingIDs [
 		})
 	}
 	return missingIDs
+}
+
+// countHeadChanges requires r.mutex. The models that a run encodes and downloads anew depend on that count.
+func (r *recorder) countHeadChanges(list api.GroupList, now time.Time) {
+	config := r.measurements.Config
+	if seconds := now.Sub(r.startTime).Seconds() - float64(config.WarmUpSeconds); seconds < 0 || seconds > float64(config.DurationSeconds) {
+		return
+	}
+	for _, group := range list.Groups {
+		if previous, isKnown := r.listedGroups[group.ID]; isKnown && group.ReleasedVersion > previous.ReleasedVersion {
+			r.measurements.HeadChangeCount++
+		}
+	}
 }
 
 // recordSuccessor moves the waiting updates of id behind those of successor. That is 0 if id is newer than the list.

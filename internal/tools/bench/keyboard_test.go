@@ -101,6 +101,22 @@ func TestFreshnessEndsAtTheReleaseThatHoldsTheUpdate(t *testing.T) {
 	}
 }
 
+func TestReportCountsHeadChangesOfTheMeasuredTimeOnce(t *testing.T) {
+	var shards []*Measurements
+	for shardIndex := range 2 {
+		r := newRecorder(Config{WarmUpSeconds: 15, DurationSeconds: 30, ShardCount: 2}, shardIndex)
+		r.measurements.StartTime, r.startTime = time.Unix(1, 0), time.Unix(1, 0)
+		// Of the lists at 20, 30 and 40 s, the first and the last have a change.
+		for index, releasedVersion := range []uint64{0, 1, 2, 2, 4, 5} {
+			groups := []api.Group{{ID: 1, ReleasedVersion: releasedVersion}, {ID: uint64(2 + index), ReleasedVersion: 1}}
+			r.recordGroups(api.GroupList{Version: uint64(index), Groups: groups}, r.startTime.Add(time.Duration(index)*10*time.Second))
+		}
+		shards = append(shards, &r.measurements)
+	}
+	count := mergeThroughJSON(t, shards...).HeadChangeCount
+	require.True(t, count == 2, "the report has %d changes of served models, expected 2", count)
+}
+
 func mergeThroughJSON(t *testing.T, shards ...*Measurements) *Report {
 	reports := make([]*Report, len(shards))
 	for index, measurements := range shards {

@@ -35,6 +35,8 @@ type Measurements struct {
 	First     Counts `json:"first"`
 	// RefusedBaseCount of the returning ones asked for a difference, and got the whole base.
 	RefusedBaseCount uint64 `json:"refused_base_count"`
+	// HeadChangeCount is the most changes of served models that a shard saw between the warm-up and the last arrival.
+	HeadChangeCount uint64 `json:"head_change_count"`
 	// Freshness is indexed by group, and Censuses by second.
 	Freshness map[uint64]*GroupFreshness `json:"freshness,omitempty"`
 	Censuses  map[int]Census             `json:"censuses,omitempty"`

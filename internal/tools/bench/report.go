@@ -35,6 +35,8 @@ type Report struct {
 	FirstBytes     uint64          `json:"first_checkin_bytes"`
 	Freshness      FreshnessReport `json:"freshness"`
 	Recovery       *RecoveryReport `json:"recovery,omitempty"`
+	// HeadChangeCount counts the changes of served models between the warm-up and the last arrival.
+	HeadChangeCount uint64 `json:"head_change_count"`
 
 	Counts
 	AppliedCount uint64 `json:"applied_count"`
@@ -118,6 +120,7 @@ func newReport(m *Measurements) *Report {
 		ReturningBytes:            m.Returning.computeMeanBytes(),
 		FirstBytes:                m.First.computeMeanBytes(),
 		Freshness:                 m.computeFreshnessReport(),
+		HeadChangeCount:           m.HeadChangeCount,
 		Recovery:                  m.computeRecoveryReport(),
 		Counts:                    m.sumSeconds(0, len(m.Seconds)).Counts,
 		AppliedCount:              m.AppliedAfter - m.AppliedBefore,
@@ -222,7 +225,7 @@ func (m *Measurements) addShards(other *Measurements) {
 	for _, violation := range other.Violations {
 		m.addViolation(violation)
 	}
-	m.CPUShare = max(m.CPUShare, other.CPUShare)
+	m.CPUShare, m.HeadChangeCount = max(m.CPUShare, other.CPUShare), max(m.HeadChangeCount, other.HeadChangeCount)
 	// The first shard to start read the counter before all load, and the last to finish after all of it.
 	m.AppliedBefore = min(m.AppliedBefore, other.AppliedBefore)
 	if other.AppliedAfter >= m.AppliedAfter {
@@ -248,6 +251,7 @@ func (r *Report) WriteSummary(w io.Writer) {
 	fmt.Fprintf(w, "bodies:     %d bytes sent and %d received for each check-in\n",
 		r.SentBytes/max(1, r.AcknowledgedCount), r.ReceivedBytes/max(1, r.AcknowledgedCount))
 	r.writeOptionalFigures(w)
+	fmt.Fprintf(w, "releases:   %d changes of served models in %d s\n", r.HeadChangeCount, m.Config.DurationSeconds)
 	fmt.Fprintf(w, "cluster:    %d clients, %d groups of %d hidden\n", m.KnownClientCount, m.GroupCount, m.Config.GroupCount)
 	fmt.Fprintf(w, "generator:  %.0f%% CPU, schedule delay p99 %.1f ms\n", 100*m.CPUShare, r.ScheduleDelayP99)
 	if r.IsComplete {
