@@ -97,7 +97,7 @@ func (c *Coordinator) getCapacity(state *catalog.State) pacing.Capacity {
 	limit.UpdatesPerSecond = min(limit.UpdatesPerSecond, congestionRate)
 	limit.Pressure = max(limit.Pressure, computePressure(load, congestedLoad, checkInHardLimit))
 	combined := pacing.Capacity{UpdatesPerSecond: limit.UpdatesPerSecond, Pressure: limit.Pressure, Reason: api.DeferralCapacity}
-	if limit.IsStalled || c.Payloads.CheckWritable() != nil {
+	if limit.IsStalled {
 		combined.Pressure = 1
 	} else if quota := state.Settings.Quota.MaxUpdatesPerSecond; quota > 0 && quota < limit.UpdatesPerSecond {
 		combined = pacing.Capacity{
