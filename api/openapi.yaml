@@ -179,7 +179,7 @@ paths:
             Acfl-Entry: {description: "Opaque; the entry of the offer, or 0 for the initial model", schema: {type: string, maxLength: 64}}
             Acfl-Head-Url: {description: "With Acfl-Decide: the path of the head of Acfl-Group, if that is not the offer", schema: {type: string}}
             Acfl-Head-Entry: {description: "The entry under which to store that head or a fine-tuned model, if it is not Acfl-Entry", schema: {type: string, maxLength: 64}}
-            Acfl-Withdrawn: {description: A rollback has withdrawn Acfl-Incumbent, schema: {type: string, enum: ["1"]}}
+            Acfl-Withdrawn: {description: A rollback or a restore over the live task has withdrawn Acfl-Incumbent, schema: {type: string, enum: ["1"]}}
             Acfl-Received: {description: "Opaque; replaces the value that the client stores and echoes", schema: {type: string, maxLength: 1024}}
             Acfl-Last-Sequence: {description: "The client's last accepted sequence number, or 0", schema: {type: integer}}
             Acfl-Settings-Version: {description: Changes when client_config may have changed, schema: {type: integer}}

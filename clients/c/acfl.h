@@ -195,7 +195,7 @@ typedef struct acfl_learner {
 } acfl_learner;
 
 typedef struct acfl_round {
-  /* The model to deploy. On the device's data it is at most 1% worse than the previous one and than the initial one. */
+  /* The model to deploy. On the device's data it is no worse than the initial one, and at most 1% worse than the previous one. */
   acfl_model model;
   /* "served", "head", "incumbent", "initial", "fine_tuned" or "local". */
   const char *source;

@@ -33,7 +33,7 @@ func newClientCommand() *cobra.Command {
 	return newParentCommand("client", "Show a client, or block, unblock or erase it in every task", show,
 		newChange("block", "blocked", "Refuse a client's check-ins and uploads", (*client.Admin).BlockClient),
 		newChange("unblock", "unblocked", "Reverse a block", (*client.Admin).UnblockClient),
-		newChange("erase", "erased", "Delete what the cluster holds about a client, except what deduplication needs",
+		newChange("erase", "erased", "Delete a client's data, except its block, what deduplication needs, and its part of models, sums and shared centroids",
 			(*client.Admin).EraseClient))
 }
 

@@ -37,8 +37,8 @@ func newMemberCommand() *cobra.Command {
 	})
 	replace := defineMemberChange(&cobra.Command{
 		Use:   "replace NODE_ID PEER_ADDRESS",
-		Short: "Move a member to a new address and an empty disk",
-		Long: `Move a member to a new address and an empty disk. Write its files with "acfl init node" and start it.
+		Short: "Move a member to a new address",
+		Long: `Move a member to a new address, with its old disk or an empty one. Write its files with "acfl init node" and start it.
 A node that keeps its address needs no command: with an empty data directory it rejoins by itself.`,
 	}, "replaced", func(call operatorCall, nodeID uint64) error {
 		return call.admin.ReplaceMember(call.ctx, api.Member{NodeID: nodeID, PeerAddress: call.arguments[1]})
