@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -139,4 +140,24 @@ func TestChartAcceptsEmptyValuesAndTheConditionOfAParent(t *testing.T) {
 	arguments := strings.Join(pod.Containers[0].Args, " ")
 	require.True(t, !strings.Contains(arguments, "--keep") && pod.Volumes[1].Secret.SecretName == "authority",
 		"the backup has the arguments %q and the volumes %v", arguments, pod.Volumes)
+}
+
+func TestOnlyTheNamedNodeTrustsItsDisk(t *testing.T) {
+	objects := renderChart(t, "trustDisk.2=5f0c9a7e31d2b846")
+	for name, expected := range map[string]bool{"acfl-1": false, "acfl-2": true} {
+		arguments := findObject(t, objects, "ReplicaSet", name).getPod().Containers[0].Args
+		require.True(t, slices.Contains(arguments, "--trust-disk=5f0c9a7e31d2b846") == expected, "%s has the arguments %v", name, arguments)
+	}
+}
+
+func TestRollingRestartStopsNoNodeWhileTheTestFails(t *testing.T) {
+	templateActions := regexp.MustCompile(`{{[^}]*}}`)
+	for _, path := range []string{"README.md", filepath.Join(chartDirectory, "templates", "NOTES.txt")} {
+		text := templateActions.ReplaceAllString(strings.ReplaceAll(readFile(t, path), "{{ $helmTest }}", "helm test"), "2")
+		loop := regexp.MustCompile(`[^\n]*for node in(?s:.*?)done`).FindString(text)
+		for helm, expected := range map[string]bool{"true": true, "false": false} {
+			output, _ := exec.Command("bash", "-c", "kubectl() { echo deleted; }; helm() { "+helm+"; }; "+loop).CombinedOutput()
+			require.True(t, strings.Contains(string(output), "deleted") == expected, "%s, with a test that is %s, prints %q", path, helm, output)
+		}
+	}
 }

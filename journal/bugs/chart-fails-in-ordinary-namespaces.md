@@ -8,7 +8,10 @@
 | `enabled: true` of a parent chart was refused | The schema forbids unknown keys | It has that key |
 | An empty `nodeSelector:` failed, as did `service:` and others | Helm deletes a null value | The templates and the schema accept null for every optional value. The network policy stays on |
 | From the tester's reading: no bucket with a private authority | No volume for `AWS_CA_BUNDLE` | `backup.caSecret` |
+| The tester `procedures` (a model): with one pod down, the documented rolling restart ended the quorum | It deleted the first pod before any test, and the chart could not pass the `--trust-disk` that the alarm named | It tests first, and `trustDisk` sets the flag of one node |
+
+`scripts/check-chart` now installs the chart under a quota on a real control plane, and passed.
 
 **Cost.** The backup's container now has a memory limit of 2 GiB.
 
-**Tests.** `TestEveryContainerHasRequestsAndLimits`, `TestChartAcceptsEmptyValuesAndTheConditionOfAParent`.
+**Tests.** `TestEveryContainerHasRequestsAndLimits`, `TestChartAcceptsEmptyValuesAndTheConditionOfAParent`, `TestRollingRestartStopsNoNodeWhileTheTestFails`, `TestOnlyTheNamedNodeTrustsItsDisk`.

@@ -24,6 +24,9 @@ storage:
 nodeSelector: {}
 tolerations: []
 
+# The value of --trust-disk, by node ID. Set it only as a node's alarm says; it applies to one state of that disk.
+trustDisk: {}
+
 service:
   type: ClusterIP
   annotations: {}

@@ -95,7 +95,15 @@ spec:
       containers:
         - name: acfl
           image: {{ quote $.Values.image }}
-          args: [serve, --config=/etc/acfl/node/acfl.toml{{ with $zone }}, {{ print "--zone=" . | quote }}{{ end }}]
+          args:
+            - serve
+            - --config=/etc/acfl/node/acfl.toml
+            {{- with $zone }}
+            - {{ print "--zone=" . | quote }}
+            {{- end }}
+            {{- with get ($.Values.trustDisk | default dict) (toString $id) }}
+            - {{ print "--trust-disk=" . | quote }}
+            {{- end }}
           ports:
             - {name: https, containerPort: 8443}
             - {name: peer, containerPort: 8444}
