@@ -26,15 +26,11 @@ func (e *sealedEpoch) addHistory(publish *ledgerpb.Publish, now time.Time) (err 
 		if err != nil {
 			return err
 		}
-		statistics := seed.Summarize(catalog.ConvertToSeconds(e.view.GetSealedTaskTime()))
-		metrics, err := encodeMetrics(record, e.view.Catalog.SettingsVersion)
-		if err != nil {
+		sample := catalog.NewGroupSample(seed, catalog.ConvertToSeconds(e.view.GetSealedTaskTime()), now)
+		if sample.Metrics, err = encodeMetrics(record, e.view.Catalog.SettingsVersion); err != nil {
 			return err
 		}
-		publish.Samples = append(publish.Samples, &ledgerpb.GroupSample{
-			Group: record.Id, UnixMilliseconds: now.UnixMilli(), Support: statistics.Support, Metrics: metrics,
-			ServedLoss: statistics.ServedLoss, LocalLoss: statistics.LocalLoss, WorseThanLocalShare: statistics.WorseThanLocalShare,
-		})
+		publish.Samples = append(publish.Samples, sample)
 	}
 	return nil
 }

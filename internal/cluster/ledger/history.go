@@ -49,7 +49,7 @@ func (l *Ledger) recordHistory(store kv.Store, previous *View, samples []*ledger
 			sample.Slot = uint32(ring*historyRingLength) + uint32(position%historyRingLength)
 			writeSample(store, l.view.getNamespace(), sample)
 		}
-		if seed.GetReleasedVersion() == catalog.Version {
+		if seed.GetReleasedVersion() == catalog.Version || l.view.Control.Task.GetReplacedVersion() == catalog.Version {
 			writeToRing(0, sample.ReleaseCount)
 		}
 		for index, seconds := range samplingPeriodSeconds {

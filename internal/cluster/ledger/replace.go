@@ -82,6 +82,9 @@ func (l *Ledger) replaceTask(store kv.Store, replace *ledgerpb.ReplaceTask) erro
 	for _, seed := range catalog.Seeds {
 		seed.AppliedUpdateCount = seed.BufferedUpdateCount + seed.ReleasedUpdateCount + seed.RemovedUpdateCount
 		seed.ReleaseCount = previous.FindSeed(seed.Id).GetReleaseCount()
+		if slices.ContainsFunc(replace.Samples, func(sample *ledgerpb.GroupSample) bool { return sample.Group == seed.Id }) {
+			seed.ReleaseCount++
+		}
 	}
 	// The backup lacks what it had removed itself, and all later updates.
 	acceptedCount := previous.Counters.Accepted
@@ -118,7 +121,7 @@ func (l *Ledger) replaceTask(store kv.Store, replace *ledgerpb.ReplaceTask) erro
 	})
 	l.installCatalog(store, catalog, []*ledgerpb.Event{replace.Event})
 	l.retainCatalog(store, previous.Catalog)
-	l.recordHistory(store, previous, nil)
+	l.recordHistory(store, previous, replace.Samples)
 	return nil
 }
 

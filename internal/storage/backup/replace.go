@@ -227,6 +227,11 @@ func (r *replacement) completeCommand(ctx context.Context, command *ledgerpb.Rep
 	for _, record := range command.Catalog.Seeds {
 		record.Bases = shiftBases(record.Bases, command.Catalog.TaskTimeMilliseconds-restored.TaskTimeMilliseconds)
 	}
+	if command.Samples = nil; view.HasFormat6() {
+		for _, group := range state.Pool.ListGroups() {
+			command.Samples = append(command.Samples, catalog.NewGroupSample(group, state.TaskTime, now))
+		}
+	}
 	parts, err := r.listGroupChanges(ctx, view, state, newIDs)
 	command.Event = &ledgerpb.Event{Type: string(api.EventRestore), Parts: parts}
 	for _, event := range ledger.ExpandEvent(command.Event) {

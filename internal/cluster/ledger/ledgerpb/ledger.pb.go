@@ -1027,8 +1027,10 @@ type ReplaceTask struct {
 	SpentMilliseconds uint64 `protobuf:"varint,10,opt,name=spent_milliseconds,json=spentMilliseconds,proto3" json:"spent_milliseconds,omitempty"`
 	// Those of the backup.
 	FirstOmittedEpochs map[uint64]uint64 `protobuf:"bytes,13,rep,name=first_omitted_epochs,json=firstOmittedEpochs,proto3" json:"first_omitted_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From format 6 on, one for each group. The ledger stores it as a release.
+	Samples       []*GroupSample `protobuf:"bytes,240,rep,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplaceTask) Reset() {
@@ -1141,6 +1143,13 @@ func (x *ReplaceTask) GetSpentMilliseconds() uint64 {
 func (x *ReplaceTask) GetFirstOmittedEpochs() map[uint64]uint64 {
 	if x != nil {
 		return x.FirstOmittedEpochs
+	}
+	return nil
+}
+
+func (x *ReplaceTask) GetSamples() []*GroupSample {
+	if x != nil {
+		return x.Samples
 	}
 	return nil
 }
@@ -4728,7 +4737,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14first_omitted_epochs\x18\x83\x01 \x03(\v2/.acfl.ledger.CreateTask.FirstOmittedEpochsEntryR\x12firstOmittedEpochs\x1aE\n" +
 	"\x17FirstOmittedEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x83\x01\"\xb0\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x83\x01\"\xe5\x05\n" +
 	"\vReplaceTask\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -4744,7 +4753,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14dropped_update_count\x18\t \x01(\x04R\x12droppedUpdateCount\x12-\n" +
 	"\x12spent_milliseconds\x18\n" +
 	" \x01(\x04R\x11spentMilliseconds\x12b\n" +
-	"\x14first_omitted_epochs\x18\r \x03(\v20.acfl.ledger.ReplaceTask.FirstOmittedEpochsEntryR\x12firstOmittedEpochs\x1aE\n" +
+	"\x14first_omitted_epochs\x18\r \x03(\v20.acfl.ledger.ReplaceTask.FirstOmittedEpochsEntryR\x12firstOmittedEpochs\x123\n" +
+	"\asamples\x18\xf0\x01 \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\x1aE\n" +
 	"\x17FirstOmittedEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\f\"\xc6\x04\n" +
@@ -5189,57 +5199,58 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	32, // 30: acfl.ledger.ReplaceTask.clients:type_name -> acfl.ledger.ClientEntry
 	12, // 31: acfl.ledger.ReplaceTask.removed_ranges:type_name -> acfl.ledger.IndexRange
 	50, // 32: acfl.ledger.ReplaceTask.first_omitted_epochs:type_name -> acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
-	14, // 33: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	13, // 34: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
-	12, // 35: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
-	16, // 36: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	18, // 37: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	17, // 38: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	33, // 39: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	33, // 40: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
-	18, // 41: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	25, // 42: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
-	39, // 43: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	23, // 44: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	47, // 45: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	25, // 46: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	48, // 47: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 48: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	32, // 49: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	47, // 50: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	48, // 51: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	37, // 52: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
-	51, // 53: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
-	33, // 54: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	11, // 55: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	21, // 56: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	24, // 57: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	34, // 58: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	24, // 59: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	28, // 60: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
-	29, // 61: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
-	30, // 62: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
-	36, // 63: acfl.ledger.Control.pending_repair:type_name -> acfl.ledger.Repair
-	39, // 64: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	46, // 65: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	45, // 66: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	41, // 67: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
-	43, // 68: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
-	44, // 69: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
-	40, // 70: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
-	42, // 71: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
-	41, // 72: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
-	42, // 73: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
-	42, // 74: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
-	39, // 75: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	39, // 76: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	41, // 77: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
-	47, // 78: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	48, // 33: acfl.ledger.ReplaceTask.samples:type_name -> acfl.ledger.GroupSample
+	14, // 34: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	13, // 35: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	12, // 36: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
+	16, // 37: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	18, // 38: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	17, // 39: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	33, // 40: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	33, // 41: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
+	18, // 42: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	25, // 43: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
+	39, // 44: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	23, // 45: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	47, // 46: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	25, // 47: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	48, // 48: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 49: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	32, // 50: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	47, // 51: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	48, // 52: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	37, // 53: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
+	51, // 54: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
+	33, // 55: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	11, // 56: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	21, // 57: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	24, // 58: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	34, // 59: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	24, // 60: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	28, // 61: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
+	29, // 62: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
+	30, // 63: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
+	36, // 64: acfl.ledger.Control.pending_repair:type_name -> acfl.ledger.Repair
+	39, // 65: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	46, // 66: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	45, // 67: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	41, // 68: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
+	43, // 69: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
+	44, // 70: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
+	40, // 71: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
+	42, // 72: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
+	41, // 73: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
+	42, // 74: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
+	42, // 75: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
+	39, // 76: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	39, // 77: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	41, // 78: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
+	47, // 79: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
