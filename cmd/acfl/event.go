@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
+	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,6 +52,18 @@ func formatTime(value time.Time) string {
 
 func printEvent(output io.Writer, event api.Event) { printEvents(output, []api.Event{event}) }
 
+// printLaterDiscards prints to the standard error what the epochs after that of first have discarded of the held updates.
+func printLaterDiscards(call operatorCall, first api.Event) error {
+	events, err := call.admin.ListEvents(call.ctx, first.Sequence)
+	if events = slices.DeleteFunc(events, func(event api.Event) bool { return event.Type != api.EventDiscard }); len(events) > 0 {
+		table := tabwriter.NewWriter(call.command.ErrOrStderr(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "Later epochs have also discarded held updates:")
+		printEvents(table, events)
+		err = table.Flush()
+	}
+	return err
+}
+
 // defineOperation makes command submit the operation that build returns, and print its event.
 func defineOperation(command *cobra.Command, build func(operatorCall) (api.Operation, error)) *cobra.Command {
 	return defineOperatorCommand(command, func(call operatorCall) (api.Event, error) {
@@ -58,6 +72,10 @@ func defineOperation(command *cobra.Command, build func(operatorCall) (api.Opera
 			return api.Event{}, err
 		}
 		defer call.showProgress()()
-		return call.admin.Operate(call.ctx, operation)
+		event, err := call.admin.Operate(call.ctx, operation)
+		if err == nil && operation.Type == api.EventDiscard {
+			err = printLaterDiscards(call, event)
+		}
+		return event, err
 	}, printEvent)
 }

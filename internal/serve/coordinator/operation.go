@@ -16,7 +16,9 @@ import (
 // Operate queues an operation for the next publication, and returns the first event that it caused.
 func (c *Coordinator) Operate(ctx context.Context, request api.Operation) (event api.Event, err error) {
 	err = c.runWhilePublishing(ctx, func(ctx context.Context) (err error) {
-		event, err = c.runOperation(ctx, request)
+		if event, err = c.runOperation(ctx, request); err == nil && request.Type == api.EventDiscard {
+			err = markOutcomeUnknown(c.discardLostHeldUpdates(ctx))
+		}
 		return err
 	})
 	return event, err

@@ -45,6 +45,21 @@ func TestDiscardKeepsUpdatesThatOnlyTheirWorkerCannotRead(t *testing.T) {
 	})
 }
 
+func TestOneDiscardCoversHeldUpdatesOfSeveralEpochs(t *testing.T) {
+	runWithHoldingNodes(t, testNodeCount, func(c *testCluster) {
+		const updateCount = 16
+		for marker := 1; marker < updateCount; marker++ {
+			c.contributeUpdate(1, marker, marker)
+		}
+		c.removeFromAllNodes(payloadDirectory)
+		time.Sleep(startupDuration)
+		require.NoError(c, c.discardNextEpoch())
+		view := c.nodes[1].ledger.GetView()
+		require.True(c, view.CountUnpublishedUpdates() == 0, "the counters are %+v after the discard", view.Counters)
+		require.True(c, view.Catalog.EventCount > 2, "only one epoch has discarded updates")
+	})
+}
+
 // removeFromAllNodes removes a directory while all nodes are stopped, since a running node would repair the others' copies.
 func (c *testCluster) removeFromAllNodes(directory string) {
 	for id, options := range c.options {
