@@ -18,12 +18,14 @@ each with a new target. The Go client gave a flush only its ordinary timeout of 
 - A removal has one flush, after the change, whose last epoch is in the ledger. The flush before it is skipped if every voter passes the status check:
   each payload then survives the loss of one voter, and the flush would only replace them by later ones.
 - A node with a new disk needs one flush instead of two.
+- A restarted node was `repairing` for a whole flush, 45 epochs, since its disk may be an older image. It still requests that flush, but serves as soon as an
+  inventory of the voters shows that every held payload survives the loss of a minority. Peers with 0.4.0 do not answer, so it then waits as before.
 - A flush that a `restore --replace` has overtaken is refused. It reported success for the dropped updates.
 
 **A wrong guess.** Dropping the first flush always. With a voter down, a payload can have its last spare fragment on the node that is removed.
 
 **Rejected.** Progress as HTTP 102 replies, which would also keep a load balancer from closing the connection. Some clients and proxies take them for the final reply.
 
-**What remains.** The Go client still gives up after 15 minutes without a reply. A restarted node is `repairing` for a whole flush, and the manual now says so.
+**What remains.** The Go client still gives up after 15 minutes without a reply. A node with an empty disk is `repairing` for a whole flush.
 
-**Tests.** `TestOperatorWaitsWhileEpochsArePublished` and `TestFlushFailsIfRestoreDropsItsUpdates` failed without the fix. `TestFlushEndsWithoutProgress` guards the timeout.
+**Tests.** `TestOperatorWaitsWhileEpochsArePublished`, `TestRestartedNodeWaitsOnlyForHeldUpdatesThatLackFragments` and `TestFlushFailsIfRestoreDropsItsUpdates` failed without the fix. `TestFlushEndsWithoutProgress` guards the timeout.

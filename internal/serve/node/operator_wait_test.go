@@ -13,6 +13,15 @@ import (
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
+// uploadToAllGroups sends an update of each community, as the client of marker.
+func (c *testCluster) uploadToAllGroups(marker int) {
+	for community := range 2 * testSignatureSize {
+		request := c.prepareUpload(1, community, marker)
+		request.Sequence = uint64(1 + community)
+		c.sendUpload(1, request)
+	}
+}
+
 // runWithLongFlush has four nodes with so many held groups and such slow epochs that a flush takes over two minutes.
 func runWithLongFlush(t *testing.T, test func(c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -31,11 +40,7 @@ func runWithLongFlush(t *testing.T, test func(c *testCluster)) {
 		c.startNodes()
 		c.createTask("w")
 		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
-		for community := range 2 * testSignatureSize {
-			request := c.prepareUpload(1, community, 0)
-			request.Sequence = uint64(1 + community)
-			c.sendUpload(1, request)
-		}
+		c.uploadToAllGroups(1)
 		isSlow.Store(true)
 		defer isSlow.Store(false)
 		test(c)
@@ -60,6 +65,29 @@ func TestOperatorWaitsWhileEpochsArePublished(t *testing.T) {
 				require.True(c, c.nodes[1].ledger.GetView().CountUnpublishedUpdates() == 0, "updates remain unpublished")
 				require.True(c, strings.Contains(<-progress, "updates left to flush"), "the status showed no progress")
 			})
+		})
+	}
+}
+
+func TestRestartedNodeWaitsOnlyForHeldUpdatesThatLackFragments(t *testing.T) {
+	for _, losesPayloads := range []bool{false, true} {
+		runWithLongFlush(t, func(c *testCluster) {
+			// Without node 3, each of these updates needs the fragment of node 4.
+			c.network.Isolate("host3")
+			time.Sleep(3 * time.Second)
+			c.uploadToAllGroups(2)
+			c.network.Heal()
+			time.Sleep(startupDuration)
+			c.stopNode(4)
+			if options := c.options[4]; losesPayloads {
+				require.NoError(c, options.FS.RemoveAll(options.getPath(payloadDirectory)))
+			}
+			c.startNode(4)
+			_, err := c.nodes[1].ledger.RequestSeal(c.ctx, 0, true)
+			require.NoError(c, err)
+			<-c.nodes[4].repaired
+			count := c.nodes[4].ledger.GetView().CountUnpublishedUpdates()
+			require.True(c, (count == 0) == losesPayloads, "node 4 serves with %d unpublished updates; losesPayloads is %t", count, losesPayloads)
 		})
 	}
 }

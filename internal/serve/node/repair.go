@@ -120,8 +120,33 @@ func (t *runningTask) copyUnpublishedPayloads(ctx context.Context) error {
 	return t.payloads.StoreCopies(ctx, keys, t.ledger.GetView().Control.Voters)
 }
 
+// waitForAcceptedUpdates returns once each update that was accepted before the call is published, or has enough fragments.
+// The flush of the held updates can take minutes, and only those that lack a fragment need it.
 func (t *runningTask) waitForAcceptedUpdates(ctx context.Context) error {
-	return t.ledger.WaitForAcceptedUpdates(ctx)
+	lastEpoch, err := t.ledger.FlushHeldUpdates(ctx)
+	for err == nil {
+		view := t.ledger.GetView()
+		if view.GetAppliedEpoch() >= lastEpoch {
+			break
+		}
+		var keys []payload.Key
+		view.VisitUnsealedUpdates(func(batch *ledgerpb.UpdateBatch, update *ledgerpb.Update, _ uint64) {
+			if batch.Epoch <= lastEpoch {
+				keys = append(keys, catalog.GetPayloadKey(update))
+			}
+		})
+		for _, update := range view.SealedUpdates {
+			if update.Stamp <= lastEpoch {
+				keys = append(keys, catalog.GetPayloadKey(update))
+			}
+		}
+		// A replica that has reopened its store can have an older view, which lacks some of the updates.
+		if view.Catalog.Version >= lastEpoch && len(t.payloads.SelectDeficient(ctx, keys, view.Control.Voters)) == 0 {
+			break
+		}
+		_, err = t.ledger.WaitForVersion(ctx, view.Catalog.Version+1)
+	}
+	return err
 }
 
 func (n *Node) checkRepaired(ctx context.Context) error {

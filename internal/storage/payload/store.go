@@ -124,6 +124,7 @@ func Open(options Options) (*Store, error) {
 	options.Transport.Handle(storeMethod, s.handleStore)
 	options.Transport.Handle(fetchMethod, s.handleFetch)
 	options.Transport.Handle(fetchReadableMethod, s.handleFetchReadable)
+	options.Transport.Handle(inventoryMethod, s.handleInventory)
 	return s, nil
 }
 

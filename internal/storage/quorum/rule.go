@@ -40,6 +40,16 @@ func (r rule) countStorageNodes(dataShardCount int) int {
 // number of voters has no spare one to wait for, and would otherwise have no margin even while all are healthy.
 func countMarginNodes(voterCount int) int { return voterCount % 2 }
 
+// CountSufficientNodes returns the number of voters that hold a shard once any acknowledged write has its deferred margin.
+// The data then survives the loss of any minority.
+func CountSufficientNodes(voterCount, dataShardCount int) int {
+	count := newRule(voterCount, voterCount/2+1).countStorageNodes(dataShardCount)
+	if count < voterCount {
+		count += countMarginNodes(voterCount)
+	}
+	return count
+}
+
 // HasDeferredMargin reports whether a write to voterCount voters can succeed before Layout.TargetNodeCount of them have synced.
 func HasDeferredMargin(voterCount int) bool {
 	return voterCount > 1 && countMarginNodes(voterCount) > 0

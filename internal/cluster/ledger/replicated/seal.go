@@ -72,21 +72,21 @@ func (l *Ledger) WaitForAppliedEpoch(ctx context.Context, epoch uint64) (*ledger
 	return l.WaitForView(ctx, func(view *ledger.View) bool { return view.GetAppliedEpoch() >= epoch })
 }
 
-// WaitForAcceptedUpdates returns once every update that was accepted before the call is published or discarded.
-// Unlike Flush, it seals an epoch early only if one of those updates was held.
-func (l *Ledger) WaitForAcceptedUpdates(ctx context.Context) error {
+// FlushHeldUpdates waits for the publication of lastEpoch, the last epoch that has accepted an update before the call.
+// If one of those updates is then still held, it requests a flush, and does not wait for that.
+func (l *Ledger) FlushHeldUpdates(ctx context.Context) (lastEpoch uint64, _ error) {
 	view, err := l.ReadView(ctx)
 	if err != nil || view.CountUnpublishedUpdates() == 0 {
-		return err
+		return 0, err
 	}
-	lastEpoch := view.GetOpenEpoch()
+	lastEpoch = view.GetOpenEpoch()
 	if batches := view.UnsealedBatches; len(batches) == 0 || batches[len(batches)-1].Epoch < lastEpoch {
 		lastEpoch--
 	}
 	if view, err = l.WaitForVersion(ctx, lastEpoch); err == nil && view.GetAppliedEpoch() < lastEpoch {
-		_, err = l.Flush(ctx, 0)
+		_, err = l.RequestSeal(ctx, 0, false)
 	}
-	return err
+	return lastEpoch, err
 }
 
 // AdvanceTime is Flush that also adds elapsed to the task time. It returns the view with ErrAdvanceRefused too.
