@@ -50,7 +50,9 @@ func (d *driver) fetchSignatures(ctx context.Context, state *catalog.State) map[
 	}
 	signatures := map[uint64][]review.Sample{}
 	for _, record := range latestRecords {
-		if id := state.View.ResolveGroup(record.Group).GetId(); d.findSampledClient(state, record) != nil {
+		// A client whose record cannot be read may be erased.
+		if client, _ := d.findSampledClient(state, record); client != nil {
+			id := state.View.ResolveGroup(record.Group).GetId()
 			if signature, err := decodeSignature(record.Signature, state.Task.SignatureSize); err == nil {
 				update := grouping.Update{Client: grouping.ClientKey(record.Client)}
 				signatures[id] = append(signatures[id], review.Sample{Update: update, Signature: signature})

@@ -52,7 +52,7 @@ func (r *Runner) MaintainSamples(ctx context.Context) {
 			continue
 		}
 		for _, record := range r.Samples.ListRecords() {
-			if r.findSampledClient(state, record) == nil {
+			if client, err := r.findSampledClient(state, record); client == nil && err == nil {
 				r.Samples.RemoveClient(record.Client)
 			}
 		}
@@ -64,14 +64,14 @@ func (r *Runner) MaintainSamples(ctx context.Context) {
 
 // findSampledClient returns nil if the client was erased after the record's update, or has been absent for so long that
 // its group may have retired.
-func (r *Runner) findSampledClient(state *catalog.State, record *samplepb.Record) *ledgerpb.Client {
+func (r *Runner) findSampledClient(state *catalog.State, record *samplepb.Record) (*ledgerpb.Client, error) {
 	client, err := state.View.ReadClient(r.Ledger.Replica, record.Client)
 	// An erasure clears Index until the next update, and ErasedEpoch outlasts that.
 	isErased := client.Index == 0 || client.ErasedEpoch != 0 && record.Epoch <= client.ErasedEpoch
 	if err != nil || isErased || state.GetTaskTime()-record.SeenAt > state.Settings.Grouping.RetireAfterSeconds {
-		return nil
+		return nil, err
 	}
-	return client
+	return client, nil
 }
 
 func (r *Runner) handleListStoredSamples(context.Context, uint64, *emptypb.Empty) (*samplepb.RecordList, error) {
@@ -144,7 +144,8 @@ func (d *driver) observeRecords(ctx context.Context, records []*samplepb.Record)
 			d.Logger.Warn("skipping an invalid stored sample", "error", err)
 			continue
 		}
-		if client := d.findSampledClient(state, record); client != nil {
+		// A client whose record cannot be read may be erased.
+		if client, _ := d.findSampledClient(state, record); client != nil {
 			formerGroup := state.View.ResolveFormerGroup(client.FormerGroup)
 			d.reviewer.reviewer.Restore(state.Pool, grouping.ClientKey(record.Client),
 				formerGroup, signature, record.ArrivedAt, record.SeenAt)
