@@ -104,6 +104,9 @@ func (c *Coordinator) proposeTask(ctx context.Context, attempt creationAttempt, 
 		if definition.Privacy != nil {
 			state.Privacy = privacy.NewMechanism(*definition.Privacy)
 		}
+		if hasAudit {
+			state.StartAudit()
+		}
 		return state
 	}
 	state := newState(c.Grouping)
@@ -115,9 +118,6 @@ func (c *Coordinator) proposeTask(ctx context.Context, attempt creationAttempt, 
 	if maxCount := plan.CountMaxGroups(); maxCount < len(state.Groups) {
 		settings.Grouping.InitialSeeds = maxCount
 		state = newState(settings.Grouping)
-	}
-	if hasAudit {
-		state.StartAudit()
 	}
 	create, batch, err := c.buildCreateTask(ctx, definition, body, settings, state)
 	if err != nil {

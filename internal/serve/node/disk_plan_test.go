@@ -206,3 +206,23 @@ func TestDiskThatAnotherProgramFillsRemovesNoGroup(t *testing.T) {
 			"%d of %d groups remain", status.GroupCount, expectedCount)
 	})
 }
+
+// The disks carry the 8 configured seeds without working models.
+func TestNewTaskWithAuditStartsWithTheSeedsThatFit(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		plain, task := c.selectTask("plain"), c.selectTask("audited")
+		require.NoError(c, plain.tryCreateDenseTask(1<<18))
+		plainPlan, _ := plain.getPlan()
+		require.NoError(c, c.nodes[1].DeleteTask(c.ctx, plain.taskName))
+		time.Sleep(startupDuration)
+		c.setPlannedBytes(c.testCluster, plainPlan.CountNodeBytes(8)+8<<20)
+		spec := client.TaskSpec{
+			Parameters: client.Parameters{"w": make([]float32, 1<<18)}, Options: api.TaskOptions{SignatureSize: testSignatureSize},
+		}
+		_, _, err := c.nodes[1].CreateTask(c.ctx, task.taskName, require.Value(client.EncodeTask(spec)), api.WithAudit)
+		require.NoError(c, err)
+		time.Sleep(startupDuration)
+		plan, groupCount := task.getPlan()
+		require.NoError(c, plan.CheckGroupCount(groupCount))
+	})
+}
