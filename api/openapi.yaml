@@ -354,7 +354,7 @@ paths:
       summary: Get this node's local state; needs no quorum
       security: [viewer: [], admin: []]
       parameters:
-        - {name: probe_members, in: query, description: "Ask every member, for up to 2 s, whether it serves", schema: {type: boolean}}
+        - {name: probe_members, in: query, description: "Ask every member, for up to 9 s, whether it serves", schema: {type: boolean}}
       responses:
         "200":
           description: The status

@@ -78,7 +78,7 @@ func (a *Admin) GetStatus(ctx context.Context) (api.Status, error) {
 	return getJSON[api.Status](ctx, a, "/v1/status")
 }
 
-// GetClusterStatus is GetStatus with each member's UnavailableReason. The node waits up to 2 s for its peers.
+// GetClusterStatus is GetStatus with each member's UnavailableReason. The node waits up to 9 s for its peers.
 func (a *Admin) GetClusterStatus(ctx context.Context) (api.Status, error) {
 	return getJSON[api.Status](ctx, a, "/v1/status?"+api.ProbeMembersParameter+"=true")
 }

@@ -28,3 +28,10 @@ and the state hashes must still agree. 0.4.0 had solved that by stopping the clu
 
 - While a member is down or runs 0.4.0, the cluster keeps the rules of format 5, with their bugs.
 - In a cluster without any task, the first request to an upgraded node stops the nodes that still run 0.4.0.
+
+## Evidence
+
+`scripts/check-rolling-upgrade` ran four processes with two tasks under the `acfl verify` of 0.4.0, and returned one node to 0.4.0 on the way.
+All 6,000 updates were applied once, and the state hashes agreed. In each task one of 13,000 reads violated the rule that all nodes select the same
+model for a client at one version, because this release also changes the choice of an offer. With that change reverted, the run passed.
+No client got an earlier entry, and keeping the old choice for the duration of an upgrade would keep its bugs as code, so the manual states the difference.

@@ -17,7 +17,8 @@ import (
 	"github.com/acfl/acfl/internal/cluster/consensus"
 )
 
-const nodeStatusTimeout = 3 * time.Second
+// A node that answers within nodeStatusTimeout gets clusterStatusTimeout to ask its peers.
+const nodeStatusTimeout, clusterStatusTimeout = 3 * time.Second, 10 * time.Second
 
 // endpointStatus has either Status or Error.
 type endpointStatus struct {
@@ -115,9 +116,15 @@ func getEndpointStatus(call operatorCall, endpoint string) endpointStatus {
 		return endpointStatus{Endpoint: endpoint, Error: err.Error()}
 	}
 	defer admin.Close()
-	ctx, cancel := context.WithTimeout(call.ctx, nodeStatusTimeout)
-	defer cancel()
-	status, err := admin.GetClusterStatus(ctx)
+	readStatus := func(timeout time.Duration, read func(context.Context) (api.Status, error)) (api.Status, error) {
+		ctx, cancel := context.WithTimeout(call.ctx, timeout)
+		defer cancel()
+		return read(ctx)
+	}
+	status, err := readStatus(nodeStatusTimeout, admin.GetStatus)
+	if err == nil {
+		status, err = readStatus(clusterStatusTimeout, admin.GetClusterStatus)
+	}
 	if networkError, ok := errors.AsType[*url.Error](err); ok {
 		err = networkError.Err // The row already names the endpoint.
 	}

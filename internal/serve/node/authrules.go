@@ -8,10 +8,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/transport"
 )
+
+const authRulesTimeout = 2 * time.Second
 
 // The reply of methodGetAuthRules is the result of Options.DescribeAuthRules, as JSON.
 var methodGetAuthRules = transport.Method{Name: "node.v1.GetAuthRules"}
@@ -36,7 +39,7 @@ func (n *Node) verifyAuthRules(ctx context.Context) error {
 		if member.NodeID == n.options.NodeID || !n.transport.IsReachable(member.NodeID) {
 			continue
 		}
-		callCtx, cancel := context.WithTimeout(ctx, n.transport.ScaleTimeout(memberProbeTimeout))
+		callCtx, cancel := context.WithTimeout(ctx, n.transport.ScaleTimeout(authRulesTimeout))
 		reply, err := n.transport.Call(callCtx, member.NodeID, methodGetAuthRules, nil)
 		cancel()
 		var other map[string]string

@@ -15,8 +15,13 @@ import (
 	"github.com/acfl/acfl/internal/cluster/transport"
 )
 
-// memberProbeTimeout is shorter than the time for which `acfl cluster status` waits.
-const memberProbeTimeout = 2 * time.Second
+const (
+	// memberProbeTimeout is shorter than the time for which `acfl cluster status` waits.
+	memberProbeTimeout = 9 * time.Second
+	// On a saturated cluster a margin fragment takes seconds. marginTimeout is below the timeout of its delivery, after
+	// which its receiver is not waited for. A repair can take minutes, so it only gets the time to end if it is about to.
+	marginTimeout, repairTimeout = 7 * time.Second, 1500 * time.Millisecond
+)
 
 // The reply of methodCheckServing is the node ID of the leader, as a uvarint, followed by the zone.
 var methodCheckServing = transport.Method{Name: "node.v1.CheckServing"}
@@ -80,11 +85,15 @@ func (n *Node) handleCheckServing(ctx context.Context, _ uint64, _ []byte) ([]by
 	if err := n.ledger.Replica.WaitForRead(ctx); err != nil {
 		return nil, err
 	}
-	// Under load a margin fragment takes up to four syncs, and the default election timeout allows a sync of 300 ms.
-	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout*3/4)
+	ctx, cancel := context.WithTimeout(ctx, marginTimeout)
 	defer cancel()
+	repairContext, cancelRepair := context.WithTimeout(ctx, repairTimeout)
+	defer cancelRepair()
 	reply := append(binary.AppendUvarint(nil, n.ledger.Replica.GetHealth().LeaderID), n.options.Zone...)
-	return reply, cmp.Or(n.checkPayloadStores(ctx), n.checkRepaired(ctx), n.checkPendingRepairs(ctx), n.checkMargins(ctx))
+	if err := cmp.Or(n.checkPayloadStores(ctx), n.checkRepaired(repairContext), n.checkPendingRepairs(repairContext)); err != nil {
+		return nil, err
+	}
+	return reply, n.checkMargins(ctx)
 }
 
 // checkPayloadStores fails while this node refuses a task's fragments, because stopping another node can then stop that task's uploads.

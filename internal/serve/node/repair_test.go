@@ -76,12 +76,16 @@ func TestPayloadRegainsThirdCopyAfterRestartOfIngress(t *testing.T) {
 }
 
 func TestProbeNamesNodeThatLacksFragments(t *testing.T) {
-	t.Run("from the ingress", func(t *testing.T) { checkProbeNamesSlowNode(t, 1) })
-	t.Run("from another node", func(t *testing.T) { checkProbeNamesSlowNode(t, 2) })
+	const syncDelay, expected = 9500 * time.Millisecond, "nodes [3] lack payload fragments"
+	t.Run("from the ingress", func(t *testing.T) { checkProbeWithSlowNode(t, 1, syncDelay, expected) })
+	t.Run("from another node", func(t *testing.T) { checkProbeWithSlowNode(t, 2, syncDelay, expected) })
 }
 
-func checkProbeNamesSlowNode(t *testing.T, probingNodeID uint64) {
-	const syncDelay = 3 * time.Second
+func TestProbeWaitsForFragmentsOfSaturatedNode(t *testing.T) {
+	checkProbeWithSlowNode(t, 2, 3*time.Second, "")
+}
+
+func checkProbeWithSlowNode(t *testing.T, probingNodeID uint64, syncDelay time.Duration, expectedReason string) {
 	runWithCluster(t, func(c *testCluster) {
 		var isSlow atomic.Bool
 		options := c.options[3]
@@ -104,8 +108,8 @@ func checkProbeNamesSlowNode(t *testing.T, probingNodeID uint64) {
 		c.contributeUpdate(1, 0, 0)
 		reason := getIngressReason()
 		isSlow.Store(false)
-		require.True(c, strings.Contains(reason, "nodes [3] lack payload fragments"),
-			"the reason is %q, expected it to name node 3", reason)
+		require.True(c, strings.Contains(reason, expectedReason) && (reason == "") == (expectedReason == ""),
+			"the reason is %q, expected %q", reason, expectedReason)
 		time.Sleep(syncDelay)
 		reason = getIngressReason()
 		require.True(c, reason == "", "the reason is %q after the sync of node 3, expected none", reason)
