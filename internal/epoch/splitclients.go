@@ -21,7 +21,7 @@ func (r *Runner) FindSplitClients(ctx context.Context, state *catalog.State) map
 			r.Logger.Warn("cannot read the stored samples of a node", "peer", node, "error", err)
 		}
 		for _, record := range records {
-			client := r.findSampledClient(state, record)
+			client, _ := r.findSampledClient(state, record)
 			if client == nil || client.Epoch > lastCreatedVersion || record.Epoch < sampledEpochs[grouping.ClientKey(record.Client)] {
 				continue
 			}
