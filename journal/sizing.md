@@ -50,3 +50,17 @@ After [stored bases](stored-bases.md), 12 VMs sent 170 MB/s each, and 280 with a
 The downloads are an input. Their default of 1.6 MB allows for evaluations and new phones, and that load had 1.15 MB. With `--download-bytes 1150000` the estimates are 188 and 315, which is 10% and 12% higher.
 The encoded bodies assume a new head for each step. They were 211 MB/s at `73fa097d`, and in this run fell from 107 to 31 in two minutes, and later to under 1 on the node that was examined. Presumably its heads rarely changed; that was not checked.
 A task that keeps releasing needs that traffic, so neither term was changed.
+
+## A backup's space
+
+The review of the known limits (K54) proposed a term for the models that a backup retains, which are at most the groups' bytes in use. It was not added, because
+the space for an outage already covers them. Computed for the keyboard load:
+
+| Nodes | In use, GB | Retained at most, GB | Planned, GB |
+|---|---|---|---|
+| 4 | 27.6 | 16.0 | 54.1 |
+| 6 | 18.6 | 10.7 | 40.5 |
+| 12 | 11.7 | 5.4 | 28.7 |
+| 16 | 10.6 | 4.0 | 25.9 |
+
+The measured peak of a backup during a rebuild, 22.1 GB on 12 nodes, was also within the plan. The memory's excess of 7% with tenfold models was not examined.

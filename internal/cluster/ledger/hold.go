@@ -52,7 +52,7 @@ func (v *View) GetFlushedEpoch() uint64 {
 	return v.Control.FlushedEpoch
 }
 
-// CountFlushedUpdates returns the number of unpublished updates that a flush waits for.
+// CountFlushedUpdates returns about the number of unpublished updates that a flush waits for.
 func (v *View) CountFlushedUpdates() (count int) {
 	if v.GetAppliedEpoch() >= v.Control.FlushedEpoch {
 		return 0
@@ -62,7 +62,13 @@ func (v *View) CountFlushedUpdates() (count int) {
 			count += len(batch.Updates)
 		}
 	}
-	return count + len(v.SealedUpdates)
+	// A step also takes the later updates of its group. A sealed update has only its stamp, which is at most its epoch.
+	for _, update := range v.SealedUpdates {
+		if update.Stamp <= v.Control.FlushedEpoch {
+			count++
+		}
+	}
+	return count
 }
 
 // isFlushOverdue reports whether a flush still waits although its epoch is published.
