@@ -14,6 +14,8 @@ minority, which the ordinary code meets on the running voters. So it only adds m
 
 **The same mistake elsewhere.** With the ledger's record alone, removing the first node of a lost zone with `--lost` would still have
 rewritten everything, since the zone's other nodes are down. The new goal covers that.
+An addition, or a removal without `--lost`, still needs the larger code while a voter is down, since a removed voter must not count once the command has succeeded.
+It could fill the disks too, and is now refused unless they have room (`TestChangeIsRefusedUnlessDisksCarryTheLargerCodeOfAnOutage`, which failed before).
 
 **Cost.** While other voters are down, the blobs get no protection beyond the tolerated minority.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
@@ -93,6 +94,11 @@ func (n *Node) checkRemoval(ctx context.Context, nodeID uint64, isLost bool) err
 func (n *Node) prepareToReconfigure(ctx context.Context) error {
 	if err := n.checkNoStall(); err != nil {
 		return err
+	}
+	voters := n.ledger.GetView().Control.Voters
+	running := slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool { return !n.transport.IsReachable(voter) })
+	if err := n.disk.CheckMarginRepair(ctx, len(running), len(voters)); err != nil {
+		return fmt.Errorf("%w: %w", consensus.ErrCannotPrepare, err)
 	}
 	if err := n.runOnAllTasks(ctx, (*runningTask).publishFormerVoterPayloads); err != nil {
 		return err

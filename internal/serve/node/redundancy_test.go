@@ -135,11 +135,10 @@ func TestOutageAfterRemovalRewritesNoBlobs(t *testing.T) {
 	}
 }
 
-// Four voters store half of each chunk, and three a copy.
-func TestRemovalIsRefusedUnlessRemainingDisksCarryTheTasks(t *testing.T) {
+// runWithDisksOfPlannedSize has a task whose groups just fit. Every disk has the size c.diskBytes[0].
+func runWithDisksOfPlannedSize(t *testing.T, nodeCount uint64, test func(*smallDiskCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &smallDiskCluster{testCluster: newCluster(t, 4)}
-		// The nodes have disks of the same size.
+		c := &smallDiskCluster{testCluster: newCluster(t, nodeCount)}
 		c.configureNodes(func(options *Options) {
 			options.FS = storetest.SmallDisk{FS: options.FS, GetTotalBytes: c.diskBytes[0].Load}
 			options.Registerer = prometheus.NewRegistry()
@@ -152,7 +151,13 @@ func TestRemovalIsRefusedUnlessRemainingDisksCarryTheTasks(t *testing.T) {
 		plan, groupCount := c.getPlan()
 		c.diskBytes[0].Add(plan.CountNodeBytes(groupCount) + 1<<20 - plan.DiskBytes)
 		time.Sleep(startupDuration)
+		test(c)
+	})
+}
 
+// Four voters store half of each chunk, and three a copy.
+func TestRemovalIsRefusedUnlessRemainingDisksCarryTheTasks(t *testing.T) {
+	runWithDisksOfPlannedSize(t, 4, func(c *smallDiskCluster) {
 		err := c.getCoordinator(1).RemoveMember(c.ctx, 4)
 		c.expectCode(err, api.CodeOperationRejected)
 		require.ErrorContains(c, err, "the disks are too small: without node 4")
@@ -163,5 +168,20 @@ func TestRemovalIsRefusedUnlessRemainingDisksCarryTheTasks(t *testing.T) {
 		c.diskBytes[0].Store(4 << 30)
 		time.Sleep(startupDuration)
 		require.NoError(c, c.getCoordinator(1).RemoveLostMember(c.ctx, 4))
+	})
+}
+
+// With two of six voters down, a chunk survives the loss of three only as a copy on each running one.
+func TestChangeIsRefusedUnlessDisksCarryTheLargerCodeOfAnOutage(t *testing.T) {
+	runWithDisksOfPlannedSize(t, 6, func(c *smallDiskCluster) {
+		c.stopNode(5)
+		c.stopNode(6)
+		time.Sleep(startupDuration)
+		earlierBytes := c.measureBlobBytes()
+		require.ErrorContains(c, c.nodes[1].prepareToReconfigure(c.ctx), "while only 4 of 6 voters run")
+		require.True(c, c.measureBlobBytes() <= earlierBytes, "the blobs grew from %d to %d bytes", earlierBytes, c.measureBlobBytes())
+		c.diskBytes[0].Store(4 << 30)
+		time.Sleep(startupDuration)
+		require.NoError(c, c.getCoordinator(1).RemoveMember(c.ctx, 6))
 	})
 }
