@@ -1,6 +1,7 @@
 package task
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -54,13 +55,19 @@ func (t *Task) compareGraph(graph onnxInterface) error {
 	if graph.hasExternalData {
 		return errors.New("it refers to external data files")
 	}
-	for _, name := range []string{api.GraphLossSumOutput, api.GraphExampleCountOutput} {
-		if !graph.outputs[name] {
-			return fmt.Errorf("it lacks the output %q", name)
-		}
+	if err := cmp.Or(
+		compareGraphValue(graph.outputs, "output", api.GraphLossSumOutput, "F32", []int{1}),
+		compareGraphValue(graph.outputs, "output", api.GraphExampleCountOutput, "I64", []int{1}),
+		compareGraphValue(graph.inputs, "input", api.GraphModeInput, "I64", []int{1}),
+	); err != nil {
+		return err
 	}
-	if _, isFound := graph.inputs[api.GraphModeInput]; !isFound {
-		return fmt.Errorf("it lacks the input %q", api.GraphModeInput)
+	for _, name := range slices.Sorted(maps.Keys(graph.outputs)) {
+		if strings.HasPrefix(name, api.GraphMetricPrefix) {
+			if err := compareGraphValue(graph.outputs, "output", name, "F32", []int{2}); err != nil {
+				return err
+			}
+		}
 	}
 	for _, schema := range t.Tensors {
 		if err := compareGraphTensor(graph, schema); err != nil {
@@ -83,19 +90,30 @@ func (t *Task) compareGraph(graph onnxInterface) error {
 }
 
 func compareGraphTensor(graph onnxInterface, schema api.TensorSchema) error {
-	name := api.GraphTensorPrefix + schema.Name
-	input, isFound := graph.inputs[name]
+	if err := compareGraphValue(graph.inputs, "input", api.GraphTensorPrefix+schema.Name, schema.DType, schema.Shape); err != nil {
+		return err
+	}
+	name := api.GraphGradientPrefix + schema.Name
+	if _, isFound := graph.outputs[name]; isFound {
+		return compareGraphValue(graph.outputs, "output", name, "F32", schema.Shape)
+	} else if schema.Trainable {
+		return fmt.Errorf("it lacks the output %q, and that tensor is not frozen", name)
+	}
+	return nil
+}
+
+// compareGraphValue compares as much of the type of values[name] as the graph declares. kind is "input" or "output".
+func compareGraphValue(values map[string]onnxValue, kind, name, dtype string, shape []int) error {
+	value, isFound := values[name]
 	fitsAxis := func(declared, size int) bool { return declared == size || declared == dynamicDimension }
-	switch expectedType, isKnown := onnxElementTypes[schema.DType]; {
+	switch expectedType, isKnown := onnxElementTypes[dtype]; {
 	case !isFound:
-		return fmt.Errorf("it lacks the input %q", name)
-	case input.shape != nil && !slices.EqualFunc(input.shape, schema.Shape, fitsAxis):
-		return fmt.Errorf("its input %q has shape %v, expected %v", name, input.shape, schema.Shape)
-	case isKnown && input.elementType != expectedType:
-		return fmt.Errorf("its input %q has the ONNX element type %d, expected %d for dtype %s",
-			name, input.elementType, expectedType, schema.DType)
-	case schema.Trainable && !graph.outputs[api.GraphGradientPrefix+schema.Name]:
-		return fmt.Errorf("it lacks the output %q, and that tensor is not frozen", api.GraphGradientPrefix+schema.Name)
+		return fmt.Errorf("it lacks the %s %q", kind, name)
+	case value.shape != nil && !slices.EqualFunc(value.shape, shape, fitsAxis):
+		return fmt.Errorf("its %s %q has shape %v, expected %v", kind, name, value.shape, shape)
+	// A runtime infers the type of an output, but not that of an input.
+	case isKnown && value.elementType != expectedType && (value.elementType != 0 || kind == "input"):
+		return fmt.Errorf("its %s %q has the ONNX element type %d, expected %d for dtype %s", kind, name, value.elementType, expectedType, dtype)
 	}
 	return nil
 }

@@ -65,7 +65,18 @@ func TestGraphOfAnotherModelIsRefused(t *testing.T) {
 	setInput := func(name string, elementType uint64, shape ...int) func(*onnxtest.Graph) {
 		return func(g *onnxtest.Graph) { g.Inputs[name] = onnxtest.Input{ElementType: elementType, Shape: shape} }
 	}
+	setOutput := func(name string, elementType uint64, shape ...int) func(*onnxtest.Graph) {
+		return func(g *onnxtest.Graph) {
+			g.Outputs, g.OutputTypes = append(g.Outputs, name), map[string]onnxtest.Input{name: {ElementType: elementType, Shape: shape}}
+		}
+	}
 	for expected, change := range map[string]func(*onnxtest.Graph){
+		`"gradient.weight" has shape [3], expected [2 3]`: setOutput("gradient.weight", onnxtest.Float, 3),
+		`"gradient.weight" has the ONNX element type 7`:   setOutput("gradient.weight", onnxtest.Int64, -1, -1),
+		`"example_count" has the ONNX element type 1`:     setOutput("example_count", onnxtest.Float, 1),
+		`"loss_sum" has shape [4]`:                        setOutput("loss_sum", onnxtest.Float, 4),
+		`"metric.top_1" has shape [1], expected [2]`:      setOutput("metric.top_1", onnxtest.Float, 1),
+		`"mode" has the ONNX element type 1`:              setInput("mode", onnxtest.Float, 1),
 		`lacks the output "loss_sum"`:                     removeOutput("loss_sum"),
 		`lacks the output "gradient.weight"`:              removeOutput("gradient.weight"),
 		`lacks the input "mode"`:                          func(g *onnxtest.Graph) { delete(g.Inputs, "mode") },

@@ -26,7 +26,7 @@ const (
 // dynamicDimension is the size of an axis that the graph does not fix.
 const dynamicDimension = -1
 
-// onnxValue is an input of a graph.
+// onnxValue is an input or an output of a graph.
 type onnxValue struct {
 	elementType uint64
 	// shape is nil if the graph declares none.
@@ -36,7 +36,7 @@ type onnxValue struct {
 // onnxInterface is what a runtime requires of its caller.
 type onnxInterface struct {
 	inputs          map[string]onnxValue
-	outputs         map[string]bool
+	outputs         map[string]onnxValue
 	hasExternalData bool
 }
 
@@ -84,13 +84,14 @@ func parseONNXInterface(content []byte) (onnxInterface, error) {
 		return onnxInterface{}, errors.New("it lacks the field ir_version or graph")
 	}
 	graph := decoder.decodeMessage(model.getBytes(onnxModelGraph))
-	result := onnxInterface{inputs: map[string]onnxValue{}, outputs: map[string]bool{}}
+	result := onnxInterface{inputs: map[string]onnxValue{}, outputs: map[string]onnxValue{}}
 	for _, data := range graph[onnxGraphInput] {
 		input := decoder.decodeMessage(data)
 		result.inputs[string(input.getBytes(onnxValueName))] = decoder.decodeValueType(input.getBytes(onnxValueType))
 	}
 	for _, data := range graph[onnxGraphOutput] {
-		result.outputs[string(decoder.decodeMessage(data).getBytes(onnxValueName))] = true
+		output := decoder.decodeMessage(data)
+		result.outputs[string(output.getBytes(onnxValueName))] = decoder.decodeValueType(output.getBytes(onnxValueType))
 	}
 	for _, data := range graph[onnxGraphInitializer] {
 		if decoder.decodeMessage(data).getInteger(onnxTensorLocation) != 0 {

@@ -24,8 +24,10 @@ type Input struct {
 
 // Graph is the interface of a model.
 type Graph struct {
-	Inputs          map[string]Input
-	Outputs         []string
+	Inputs  map[string]Input
+	Outputs []string
+	// OutputTypes has the outputs that declare a type.
+	OutputTypes     map[string]Input
 	HasExternalData bool
 }
 
@@ -46,24 +48,31 @@ func NewGraph(shapes map[string][]int) Graph {
 func (g Graph) Encode() []byte {
 	var graph []byte
 	for _, name := range slices.Sorted(maps.Keys(g.Inputs)) {
-		var shape []byte
-		for _, size := range g.Inputs[name].Shape {
-			dimension := encodeInteger(1, uint64(size))
-			if size < 0 {
-				dimension = encodeField(2, []byte("rows"))
-			}
-			shape = append(shape, encodeField(1, dimension)...)
-		}
-		tensorType := encodeField(1, encodeInteger(1, g.Inputs[name].ElementType), encodeField(2, shape))
-		graph = append(graph, encodeField(11, encodeField(1, []byte(name)), encodeField(2, tensorType))...)
+		graph = append(graph, encodeField(11, encodeField(1, []byte(name)), g.Inputs[name].encodeType())...)
 	}
 	for _, name := range g.Outputs {
-		graph = append(graph, encodeField(12, encodeField(1, []byte(name)))...)
+		value := encodeField(1, []byte(name))
+		if declared, isFound := g.OutputTypes[name]; isFound {
+			value = append(value, declared.encodeType()...)
+		}
+		graph = append(graph, encodeField(12, value)...)
 	}
 	if g.HasExternalData {
 		graph = append(graph, encodeField(5, encodeInteger(14, 1))...)
 	}
 	return append(encodeInteger(1, 10), encodeField(7, graph)...)
+}
+
+func (i Input) encodeType() []byte {
+	var shape []byte
+	for _, size := range i.Shape {
+		dimension := encodeInteger(1, uint64(size))
+		if size < 0 {
+			dimension = encodeField(2, []byte("rows"))
+		}
+		shape = append(shape, encodeField(1, dimension)...)
+	}
+	return encodeField(2, encodeField(1, encodeInteger(1, i.ElementType), encodeField(2, shape)))
 }
 
 func encodeField(number protowire.Number, parts ...[]byte) []byte {
