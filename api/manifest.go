@@ -33,8 +33,10 @@ type Manifest struct {
 	// Successors maps each merged or retired group that was published to the live group with its clients.
 	Successors map[uint64]uint64 `json:"successors"`
 	// Locales maps lowercase language tags, and "" for any other, to IDs of Groups, best first.
-	Locales     map[string][]uint64 `json:"locales"`
-	Withdrawals []Withdrawal        `json:"withdrawals"`
+	Locales map[string][]uint64 `json:"locales"`
+	// UnpublishedLocales are the keys of Locales whose best group is not among Groups.
+	UnpublishedLocales []string     `json:"unpublished_locales,omitempty"`
+	Withdrawals        []Withdrawal `json:"withdrawals"`
 
 	// Only a publisher reads the remaining fields.
 
@@ -127,11 +129,16 @@ func (m *Manifest) Validate() error {
 // GetParentLocale returns tag without its last subtag. The parent of a language is "".
 func GetParentLocale(tag string) string { return tag[:max(strings.LastIndexByte(tag, '-'), 0)] }
 
-// ListLocaleGroups returns the IDs of the groups for the longest prefix of the language tag locale that m lists.
+// ListLocaleGroups returns the IDs of the groups for locale.
 func (m *Manifest) ListLocaleGroups(locale string) []uint64 {
-	key := strings.ToLower(strings.ReplaceAll(locale, "_", "-"))
+	return m.Locales[m.FindLocaleKey(locale)]
+}
+
+// FindLocaleKey returns the longest prefix of FormatLocaleKey(locale) that m lists.
+func (m *Manifest) FindLocaleKey(locale string) string {
+	key := FormatLocaleKey(locale)
 	for key != "" && m.Locales[key] == nil {
 		key = GetParentLocale(key)
 	}
-	return m.Locales[key]
+	return key
 }

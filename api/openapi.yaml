@@ -150,7 +150,7 @@ paths:
         - {name: Acfl-Have, in: header, description: "The ETag of the model that the client holds, with its quotes", schema: {type: string}}
         - $ref: "#/components/parameters/Encoding"
         - $ref: "#/components/parameters/Frozen"
-        - {name: Acfl-Locale, in: header, description: "A BCP 47 language tag, which selects the model if the body is empty", schema: {type: string, maxLength: 128}}
+        - {name: Acfl-Locale, in: header, description: "A percent-encoded locale, such as de-CH or de_CH.UTF-8, which selects the model if the body is empty. Other text is ignored", schema: {type: string}}
         - {name: Acfl-Evaluate, in: header, description: "The client follows Acfl-Evaluation-Ticket, Acfl-Evaluation-Urls and Acfl-Training-Url", schema: {type: string, enum: ["1"]}}
         - {name: Acfl-Decide, in: header, description: "The client applies the device rule, and follows Acfl-Training-Url", schema: {type: string, enum: ["1"]}}
         - {name: Acfl-Incumbent, in: header, description: "The entry that the deployed model is, or was trained from", schema: {type: string, maxLength: 64}}

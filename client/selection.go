@@ -258,6 +258,9 @@ func (s *selector) selectCandidate(ctx context.Context, manifest *api.Manifest) 
 		return nil, err
 	}
 	if math.IsInf(initialLoss, 1) {
+		if key := manifest.FindLocaleKey(s.options.Locale); slices.Contains(manifest.UnpublishedLocales, key) {
+			return s.keepOwnLanguage(manifest.Locales[key])
+		}
 		return s.deployUnchecked(ctx, candidates[0])
 	}
 	incumbentLoss, err := s.evaluateModel(SourceIncumbent, s.incumbent)
@@ -336,6 +339,16 @@ func (s *selector) deployUnchecked(ctx context.Context, group *api.PublishedGrou
 		return nil, err
 	}
 	return s.deployOffer(first)
+}
+
+// keepOwnLanguage is the choice of a device without data whose locale's group is unpublished. ids are that locale's groups.
+func (s *selector) keepOwnLanguage(ids []uint64) (*Selection, error) {
+	if s.state.Incumbent == nil || slices.Contains(ids, s.state.Incumbent.ID) {
+		return s.getSelection(), nil
+	}
+	s.state.dropIncumbent()
+	s.incumbent = nil
+	return s.getSelection(), s.store.saveState(s.state)
 }
 
 func (s *selector) deployOffer(selected offer) (*Selection, error) {

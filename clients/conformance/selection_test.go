@@ -20,7 +20,7 @@ func init() {
 		"candidates": checkCandidates, "device_rule": checkSelectionRule, "older_manifest": checkOlderManifest,
 		"withdrawal": checkWithdrawal, "no_data": checkSelectionWithoutData, "invalid_files": checkInvalidFiles,
 		"frozen_tensors": checkPublishedFrozenTensors, "other_language": checkOtherLanguage, "wrong_url": checkWrongURL,
-		"other_directory": checkOtherDirectory, "damaged_state": checkDamagedSelection,
+		"other_directory": checkOtherDirectory, "damaged_state": checkDamagedSelection, "unpublished_locale": checkUnpublishedLocale,
 	} {
 		suites["constant_model"].scenarios["selection_"+name] = func(_ *testing.T, d *device) { check(startStaticHost(d)) }
 	}
@@ -257,6 +257,23 @@ func checkSelectionWithoutData(h *staticHost) {
 	h.requireSelection("NaN", "incumbent 1 3.00 1")
 	h.requireSelection("1", "initial 0 0.00 2")
 	require.True(h.t, h.countDownloads(".safetensors") == 2, "the client has downloaded its incumbent again")
+}
+
+// checkUnpublishedLocale requires that only a device with data takes another language's model.
+func checkUnpublishedLocale(h *staticHost) {
+	h.manifest.Locales["de"] = []uint64{2}
+	h.publishModels(1, 2)
+	h.requireSelection("NaN", "served 2 2.00 1")
+	// Its group has split, and the child is unpublished.
+	h.manifest.UnpublishedLocales = []string{"de"}
+	h.publishModels(1, 3)
+	h.requireSelection("NaN", "incumbent 2 2.00 1")
+	h.manifest.Locales["de"] = []uint64{}
+	h.publishModels(1, 3)
+	h.requireSelection("NaN", "initial 0 0.00 1")
+	h.requireStoredModel("initial 0 0.00")
+	h.requireSelection("NaN", "initial 0 0.00 1")
+	h.requireSelection("1", "served 1 1.00 3")
 }
 
 func checkInvalidFiles(h *staticHost) {

@@ -9,6 +9,7 @@ import safetensors.numpy
 
 import acfl
 from acfl._compression import expand_reference
+from acfl._manifest import format_locale_key
 from acfl._safetensors import decode_tensors
 
 
@@ -109,3 +110,8 @@ def test_running_statistic_has_optional_gradient_and_exact_delta(task, reference
     np.testing.assert_array_equal(marked_reference.compute_signature(gradient), expected)
     body = marked_task.encode_update(reference.parameters, reference.parameters, expected, {}, "i8")
     assert decode_tensors(body)[0][name].dtype == np.float32
+
+
+def test_locale_keys(repository):
+    vectors = json.loads((repository / "api/testdata/locales.json").read_text())
+    assert {hint: format_locale_key(hint) for hint in vectors} == vectors

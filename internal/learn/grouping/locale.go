@@ -8,11 +8,13 @@ import (
 	"strings"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/locale"
 )
 
 // A group counts the locale hints of its updates by mass, which decays like its support. One busy client can gather
 // any mass, so each count also has a 64-bit mask with one bit for each client. A locale is disclosed, to operators and
-// through the default model, only once its mask proves minLocaleClientCount distinct clients.
+// through the default model, only once it has minLocaleClientCount distinct clients. Bits collide, so an undisclosed
+// count also lists its clients, and sets every bit once the list is long enough. A count of release 0.4.0 has no list.
 const (
 	minLocaleClientCount = 20
 	// maxLocaleCount bounds a group's counts. A further locale replaces the smallest.
@@ -32,7 +34,7 @@ func (p *Plan) recordLocales(seed *seedPlan, decay float64) {
 	}
 	for _, index := range seed.served {
 		if update := &p.updates[index]; update.Locale != "" {
-			state.addLocale(update.Locale, update.GetWeight(), update.Client.getLocaleMask())
+			state.addLocale(update.Locale, update.GetWeight(), update.Client.getLocaleMask(), uint64(update.Client.GetContributorID()))
 		} else {
 			state.OtherLocaleMass += update.GetWeight()
 		}
@@ -47,17 +49,22 @@ func (s *SeedState) findLocale(locale string) *LocaleCount {
 	return nil
 }
 
-func (s *SeedState) addLocale(locale string, mass float64, clientMask uint64) {
-	if count := s.findLocale(locale); count != nil {
-		count.Mass += mass
-		count.ClientMask |= clientMask
-		return
+func (s *SeedState) addLocale(locale string, mass float64, clientMask uint64, clientIDs ...uint64) {
+	count := s.findLocale(locale)
+	if count == nil {
+		slices.SortStableFunc(s.Locales, compareByFallingMass)
+		if len(s.Locales) == maxLocaleCount {
+			s.OtherLocaleMass += s.Locales[maxLocaleCount-1].Mass
+		}
+		count = &LocaleCount{Locale: locale}
+		s.Locales = append(s.Locales[:min(len(s.Locales), maxLocaleCount-1)], count)
 	}
-	slices.SortStableFunc(s.Locales, compareByFallingMass)
-	if len(s.Locales) == maxLocaleCount {
-		s.OtherLocaleMass += s.Locales[maxLocaleCount-1].Mass
+	count.Mass += mass
+	count.ClientMask |= clientMask
+	count.ClientIds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(count.ClientIds, clientIDs))))
+	if count.isDisclosed() || len(count.ClientIds) >= minLocaleClientCount {
+		count.ClientMask, count.ClientIds = math.MaxUint64, nil
 	}
-	s.Locales = append(s.Locales[:min(len(s.Locales), maxLocaleCount-1)], &LocaleCount{Locale: locale, Mass: mass, ClientMask: clientMask})
 }
 
 func compareByFallingMass(left, right *LocaleCount) int { return cmp.Compare(right.Mass, left.Mass) }
@@ -66,13 +73,14 @@ func (c *LocaleCount) isDisclosed() bool {
 	return bits.OnesCount64(c.ClientMask) >= minLocaleClientCount
 }
 
-// eraseLocale clears the bit of client in each undisclosed count, and removes the counts that then have no client.
+// eraseLocale removes client from each undisclosed count, and removes the counts that then have no client.
 func (s *SeedState) eraseLocale(client ClientKey) {
 	s.Locales = slices.DeleteFunc(s.Locales, func(count *LocaleCount) bool {
 		if !count.isDisclosed() {
+			count.ClientIds = slices.DeleteFunc(count.ClientIds, func(id uint64) bool { return id == uint64(client.GetContributorID()) })
 			count.ClientMask &^= client.getLocaleMask()
 		}
-		return count.ClientMask == 0
+		return count.ClientMask == 0 && len(count.ClientIds) == 0
 	})
 }
 
@@ -105,7 +113,7 @@ func (p *Pool) RevertLocales(successor, folded *Seed) *Pool {
 // ListLocales returns the group's disclosed locales, largest first.
 func (s *Seed) ListLocales() (shares []api.LocaleShare) {
 	for _, count := range slices.SortedStableFunc(slices.Values(s.state.Locales), compareByFallingMass) {
-		share := s.state.computeLocaleShare(func(locale string) bool { return locale == count.Locale }, 0)
+		share := s.state.computeLocaleShare(count, 0)
 		if share = math.Round(share*localeShareSteps) / localeShareSteps; share > 0 {
 			shares = append(shares, api.LocaleShare{Locale: count.Locale, Share: share})
 		}
@@ -113,31 +121,34 @@ func (s *Seed) ListLocales() (shares []api.LocaleShare) {
 	return shares
 }
 
-// computeLocaleShare returns the share of the disclosed locales that satisfy isMatch in the sum of otherMass and the mass of all locales.
-func (s *SeedState) computeLocaleShare(isMatch func(locale string) bool, otherMass float64) float64 {
-	matchingMass, totalMass := 0.0, otherMass
-	for _, count := range s.Locales {
-		if totalMass += count.Mass; count.isDisclosed() && isMatch(count.Locale) {
-			matchingMass += count.Mass
-		}
+// computeLocaleShare returns the share of count in the sum of otherMass and the mass of all locales, or 0 if it is undisclosed.
+func (s *SeedState) computeLocaleShare(count *LocaleCount, otherMass float64) float64 {
+	if !count.isDisclosed() {
+		return 0
 	}
-	return matchingMass / max(totalMass, minDivisor)
+	totalMass := otherMass
+	for _, other := range s.Locales {
+		totalMass += other.Mass
+	}
+	return count.Mass / max(totalMass, minDivisor)
 }
 
-// FindLocaleGroup returns the group with the most active clients of locale. If no group discloses it,
-// subtags are removed from its end, so de-LI matches any de. The last resort is GetDefaultGroup.
-func (p *Pool) FindLocaleGroup(locale string) uint64 {
-	for ; locale != ""; locale = locale[:max(strings.LastIndexByte(locale, '-'), 0)] {
-		bestGroup, bestSupport, prefix := uint64(0), 0.0, locale+"-"
-		isMatch := func(candidate string) bool { return candidate == locale || strings.HasPrefix(candidate, prefix) }
-		for _, seed := range p.ListGroups() {
-			if support := seed.state.Support * seed.state.computeLocaleShare(isMatch, seed.state.OtherLocaleMass); support > bestSupport {
-				bestGroup, bestSupport = seed.ID, support
+// FindLocaleGroup returns the best group for the normalized hint tag, or else GetDefaultGroup.
+func (p *Pool) FindLocaleGroup(tag string) uint64 {
+	var counts []locale.Count
+	language, _, _ := strings.Cut(tag, "-")
+	for _, seed := range p.ListGroups() {
+		for _, count := range seed.state.Locales {
+			if countLanguage, _, _ := strings.Cut(count.Locale, "-"); countLanguage != language {
+				continue
+			}
+			if support := seed.state.Support * seed.state.computeLocaleShare(count, seed.state.OtherLocaleMass); support > 0 {
+				counts = append(counts, locale.Count{Group: seed.ID, Locale: locale.Parse(count.Locale), Support: support})
 			}
 		}
-		if bestGroup != 0 {
-			return bestGroup
-		}
 	}
-	return p.GetDefaultGroup()
+	if len(counts) == 0 {
+		return p.GetDefaultGroup()
+	}
+	return locale.Parse(tag).RankGroups(counts)[0]
 }

@@ -15,3 +15,22 @@ func TestErasuresOfOtherClientsDoNotKeepALocaleUndisclosed(t *testing.T) {
 		t.Errorf("the counts are %v, expected that 100 clients disclose their locale", seed.state.Locales)
 	}
 }
+
+func TestLocaleIsDisclosedByExactlyTheMinimumOfClients(t *testing.T) {
+	for trial := range 20 {
+		seed := newRandomSeed(1, 8, 0, 0)
+		getClient := func(index int) ClientKey { return ComputeClientKey(fmt.Sprint(trial, "/", index)) }
+		// The first client is erased, and each client reports twice.
+		for index := range minLocaleClientCount + 1 {
+			for range 2 {
+				seed.state.addLocale("fi", 1, getClient(index).getLocaleMask(), uint64(getClient(index).GetContributorID()))
+			}
+			if index == 5 {
+				seed.state.eraseLocale(getClient(0))
+			}
+			if isDisclosed := len(seed.ListLocales()) == 1; isDisclosed != (index == minLocaleClientCount) {
+				t.Fatalf("the locale of %d clients has isDisclosed %v", index, isDisclosed)
+			}
+		}
+	}
+}

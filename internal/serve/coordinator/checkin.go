@@ -67,10 +67,7 @@ func (c *Coordinator) answerCheckIn(
 		return api.CheckInReply{}, err
 	}
 	reply := api.CheckInReply{LastSequence: client.Sequence, SettingsVersion: state.View.Catalog.SettingsVersion, Cost: c.computeCost()}
-	locale, err := normalizeLocale(request.Locale)
-	if err != nil {
-		return api.CheckInReply{}, err
-	}
+	locale := normalizeLocale(request.Locale)
 	deployment, err := selectDeployment(state, client, request, locale)
 	if err != nil {
 		return api.CheckInReply{}, err

@@ -1,52 +1,47 @@
 package publish
 
 import (
-	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/locale"
 )
 
-// rankLocales returns the api.Manifest.Locales of manifest. The list of a tag has the groups with clients of that tag,
-// most first, and then those of its language.
+// rankLocales returns the Locales and the UnpublishedLocales of manifest.
 //
 // A split restarts the counts of a group's locales, and a merge ends them. Such a group keeps its tags of previous.
-func rankLocales(manifest *api.Manifest, live []api.Group, previous map[string][]uint64) map[string][]uint64 {
-	weights := map[string]map[uint64]float64{"": {}}
-	addWeight := func(tag string, id uint64, weight float64) {
-		if weights[tag] == nil {
-			weights[tag] = map[uint64]float64{}
+func rankLocales(manifest *api.Manifest, live []api.Group, previous map[string][]uint64) (_ map[string][]uint64, unpublished []string) {
+	var counts []locale.Count
+	for _, group := range live {
+		for _, share := range group.Locales {
+			counts = append(counts, locale.Count{Group: group.ID, Locale: locale.Parse(share.Locale), Support: group.Support * share.Share})
 		}
-		weights[tag][id] += weight
 	}
+	supports := map[uint64]float64{}
 	for _, published := range manifest.Groups {
 		var group api.Group
 		if index := slices.IndexFunc(live, func(group api.Group) bool { return group.ID == published.ID }); index >= 0 {
 			group = live[index]
 		}
-		addWeight("", published.ID, group.Support)
-		for _, locale := range group.Locales {
-			for tag := strings.ToLower(locale.Locale); tag != ""; tag = api.GetParentLocale(tag) {
-				addWeight(tag, published.ID, group.Support*locale.Share)
-			}
-		}
+		supports[published.ID] = group.Support
 		for tag, ids := range previous {
-			if len(group.Locales) == 0 && slices.Contains(ids, published.ID) {
-				addWeight(tag, published.ID, 0)
+			if tag != "" && len(group.Locales) == 0 && slices.Contains(ids, published.ID) {
+				counts = append(counts, locale.Count{Group: published.ID, Locale: locale.Parse(tag)})
 			}
 		}
 	}
-	locales := map[string][]uint64{}
-	// A tag sorts after its parent.
-	for _, tag := range slices.Sorted(maps.Keys(weights)) {
-		ids := slices.AppendSeq([]uint64{}, maps.Keys(weights[tag]))
-		slices.SortFunc(ids, func(a, b uint64) int { return cmp.Or(cmp.Compare(weights[tag][b], weights[tag][a]), cmp.Compare(a, b)) })
-		if parent := api.GetParentLocale(tag); parent != "" {
-			ids = append(ids, slices.DeleteFunc(slices.Clone(locales[parent]), func(id uint64) bool { return slices.Contains(ids, id) })...)
+	locales := locale.BuildTable(counts)
+	isUnpublished := func(id uint64) bool { return manifest.FindGroup(id) == nil }
+	for _, tag := range slices.Sorted(maps.Keys(locales)) {
+		ids := locales[tag]
+		// A merged group's model stands in for that of its successor.
+		isPredecessor := func(id uint64) bool { return manifest.Successors[id] == ids[0] }
+		if len(ids) > 0 && isUnpublished(ids[0]) && !slices.ContainsFunc(ids, isPredecessor) {
+			unpublished = append(unpublished, tag)
 		}
-		locales[tag] = ids
+		locales[tag] = slices.DeleteFunc(ids, isUnpublished)
 	}
-	return locales
+	locales[""] = locale.SortBySupport(supports)
+	return locales, unpublished
 }

@@ -158,7 +158,8 @@ func (s *pass) beginManifest(ctx context.Context) (err error) {
 	s.version, s.live, s.next = list.Version, list.Groups, api.Manifest{
 		FormatVersion: api.ManifestFormatVersion, TaskID: s.task.TaskID, Sequence: s.previous.Sequence, Tensors: s.task.Tensors,
 		Initial: s.previous.Initial, Frozen: s.previous.Frozen, Groups: append([]api.PublishedGroup{}, s.previous.Groups...),
-		Locales: s.previous.Locales, Withdrawals: append([]api.Withdrawal{}, s.previous.Withdrawals...),
+		Locales: s.previous.Locales, UnpublishedLocales: s.previous.UnpublishedLocales,
+		Withdrawals:    append([]api.Withdrawal{}, s.previous.Withdrawals...),
 		LatestVersions: map[uint64]uint64{}, ReplacedVersion: max(s.previous.ReplacedVersion, list.ReplacedVersion),
 	}
 	maps.Copy(s.next.LatestVersions, s.previous.LatestVersions)
@@ -296,7 +297,7 @@ func (s *pass) isLive(id uint64) bool {
 // commitManifest does not write a manifest that only reorders the locales' groups, unless updatesLocales is set.
 func (s *pass) commitManifest(ctx context.Context, updatesLocales bool) error {
 	if updatesLocales || !reflect.DeepEqual(s.next, s.previous) {
-		s.next.Locales = rankLocales(&s.next, s.live, s.previous.Locales)
+		s.next.Locales, s.next.UnpublishedLocales = rankLocales(&s.next, s.live, s.previous.Locales)
 	}
 	s.result.Sequence, s.result.GroupCount = s.previous.Sequence, len(s.next.Groups)
 	if reflect.DeepEqual(s.next, s.previous) {

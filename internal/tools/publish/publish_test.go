@@ -473,12 +473,17 @@ func TestLocalesRankGroupsByTheirClients(t *testing.T) {
 		newGroup(6, 9000, api.LocaleShare{Locale: "fr", Share: 1}),
 	}
 	manifest := &api.Manifest{Groups: []api.PublishedGroup{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}}
-	actual := rankLocales(manifest, live, map[string][]uint64{"de": {5, 1}, "it": {4, 3}})
+	actual, unpublished := rankLocales(manifest, live, map[string][]uint64{"de": {5, 1}, "it": {4, 3}})
 	expected := map[string][]uint64{
 		"": {4, 1, 3, 2, 5}, "de": {1, 2, 5}, "de-ch": {2, 1, 5}, "de-de": {1, 2, 5},
-		"it": {4}, "zh": {3}, "zh-hant": {3}, "zh-hant-tw": {3},
+		"it": {4}, "zh": {3}, "zh-hant": {3}, "zh-hant-tw": {3}, "fr": {}, "es": {4, 1, 3, 2, 5},
 	}
-	require.True(t, reflect.DeepEqual(actual, expected), "the locales are %v, expected %v", actual, expected)
+	manifest.Locales = actual
+	for tag, ids := range expected {
+		groups := manifest.ListLocaleGroups(tag)
+		require.True(t, slices.Equal(groups, ids), "the groups of %q are %v, expected %v", tag, groups, ids)
+		require.True(t, slices.Contains(unpublished, tag) == (tag == "fr"), "the unpublished locales are %v, expected fr", unpublished)
+	}
 }
 
 func TestSecondDirectoryGetsNoModelOfFewFurtherClients(t *testing.T) {

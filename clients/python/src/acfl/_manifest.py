@@ -10,6 +10,25 @@ from acfl._errors import AcflError
 from acfl._schema import TensorSchema
 
 _FORMAT_VERSION = 1
+# Captures the language, the script, the region, the script in Java's position and a POSIX modifier.
+_LOCALE_PATTERN = re.compile(
+    r"\s*(?:b\+)?([a-z]{2,3})(?:[-_+]([a-z]{4}))?(?:[-_+]r?([a-z]{2}|[0-9]{3}))?"
+    r"(?:_[a-z0-9_]*#([a-z]{4}))?(?:[^a-z0-9@][^@]*)?(?:@([a-z]*).*)?"
+)
+_SCRIPTS_BY_MODIFIER = {
+    "latin": "latn",
+    "iqtelif": "latn",
+    "cyrillic": "cyrl",
+    "devanagari": "deva",
+}
+
+
+def format_locale_key(locale: str) -> str:
+    """Return the language, script and region, as FormatLocaleKey in api/locale.go does."""
+    if not (match := _LOCALE_PATTERN.fullmatch(locale.lower().replace("no_no_ny", "nn_no", 1))):
+        return ""
+    script = match[2] or match[4] or _SCRIPTS_BY_MODIFIER.get(match[5])
+    return "-".join(filter(None, (match[1], script, match[3])))
 
 
 @dataclass(frozen=True)
@@ -45,6 +64,7 @@ class Manifest:
     groups: dict[int, Group]
     successors: dict[int, int]
     locales: dict[str, list[Group]]
+    unpublished_locales: list[str]
     withdrawals: list[tuple[str, str]]
 
     @classmethod
@@ -71,6 +91,7 @@ class Manifest:
             groups=groups,
             successors={int(key): int(item) for key, item in dict(document["successors"]).items()},
             locales={key: [groups[group] for group in ids] for key, ids in locales.items()},
+            unpublished_locales=list(document.get("unpublished_locales", ())),
             withdrawals=[
                 (str(item["after"]), str(item["last"])) for item in document["withdrawals"]
             ],
@@ -82,6 +103,12 @@ class Manifest:
     def find_successor(self, group: int) -> int:
         return self.successors.get(group, group)
 
+    def find_locale_key(self, locale: str) -> str:
+        key = format_locale_key(locale)
+        while key not in self.locales:
+            key = key.rpartition("-")[0]
+        return key
+
     def list_candidates(
         self, locale: str, max_count: int, own_group: int | None, tried: Collection[str]
     ) -> tuple[list[Group], list[str]]:
@@ -90,10 +117,7 @@ class Manifest:
         Groups of other locales fill the unused slots, since the device's text can be of another
         language. Each is tried once: its later models would cost downloads, and rarely win.
         """
-        key = locale.lower().replace("_", "-")
-        while key not in self.locales:
-            key = key.rpartition("-")[0]
-        candidates = self.locales[key][:max_count]
+        candidates = self.locales[self.find_locale_key(locale)][:max_count]
         others = [group for group in self.locales[""] if group not in candidates]
         new_others = [
             group for group in others[: max_count - len(candidates)] if str(group.id) not in tried

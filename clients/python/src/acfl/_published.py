@@ -171,7 +171,11 @@ def _decide_model(
     new_groups = [group for group in candidates if group.model.sha256 not in known]
     losses: dict[ModelSource, float] = {"initial": measure_loss(store.bodies["initial"])}
     if losses["initial"] == math.inf:
-        store.deploy_group(candidates[0], store.fetch_body("incumbent", candidates[0].model), 1, [])
+        key, first = store.manifest.find_locale_key(locale), candidates[0]
+        if key not in store.manifest.unpublished_locales:
+            store.deploy_group(first, store.fetch_body("incumbent", first.model), 1, [])
+        elif incumbent and all(item.id != incumbent.group for item in store.manifest.locales[key]):
+            store.save_choice(None, [])
         return
     if incumbent is not None:
         losses["incumbent"] = measure_loss(store.bodies["incumbent"])

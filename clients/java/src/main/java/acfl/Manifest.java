@@ -88,6 +88,24 @@ final class Manifest {
     return successors.hasField(key) ? successors.getField(key, Long.class) : groupId;
   }
 
+  /** Returns the longest listed prefix of the language tag of locale, which may be null. */
+  private String findLocaleKey(Locale locale) throws InvalidDataException {
+    String key = locale == null ? "" : locale.toLanguageTag().toLowerCase(Locale.ROOT);
+    while (!key.isEmpty() && !json.getObject("locales").hasField(key)) {
+      key = key.substring(0, Math.max(0, key.lastIndexOf('-')));
+    }
+    return key;
+  }
+
+  List<Long> listLocaleGroups(Locale locale) throws InvalidDataException {
+    return json.getObject("locales").getList(findLocaleKey(locale), Long.class);
+  }
+
+  /** Reports whether the best group for locale has no published model. */
+  boolean isUnpublished(Locale locale) throws InvalidDataException {
+    return json.hasField("unpublished_locales") && json.getList("unpublished_locales", String.class).contains(findLocaleKey(locale));
+  }
+
   /**
    * Lists up to maxCount groups for locale, which may be null, and then the group ownId. Groups of
    * other locales fill the unused slots, since the device's text can be of another language. Each
@@ -95,11 +113,7 @@ final class Manifest {
    */
   Candidates listCandidates(Locale locale, int maxCount, long ownId, List<String> tried) throws InvalidDataException {
     JsonObject locales = json.getObject("locales");
-    String key = locale == null ? "" : locale.toLanguageTag().toLowerCase(Locale.ROOT);
-    while (!key.isEmpty() && !locales.hasField(key)) {
-      key = key.substring(0, Math.max(0, key.lastIndexOf('-')));
-    }
-    Set<Long> ids = new LinkedHashSet<>(limitSize(locales.getList(key, Long.class), maxCount));
+    Set<Long> ids = new LinkedHashSet<>(limitSize(listLocaleGroups(locale), maxCount));
     List<Long> otherIds = new ArrayList<>(locales.getList("", Long.class));
     otherIds.removeAll(ids);
     var candidates = new Candidates(new ArrayList<>(), new ArrayList<>());

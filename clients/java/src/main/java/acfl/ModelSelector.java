@@ -166,7 +166,10 @@ public final class ModelSelector implements Closeable {
       losses.put(ModelSource.INITIAL, computeLoss(lossFunction, null, ModelSource.INITIAL));
       if (!Double.isFinite(losses.get(ModelSource.INITIAL))) {
         Manifest.Group first = candidates.groups().get(0);
-        ModelSource source = isIncumbent(first) ? ModelSource.INCUMBENT : ModelSource.SERVED;
+        if (manifest.isUnpublished(locale)) {
+          first = incumbent != null && manifest.listLocaleGroups(locale).contains(incumbent.id()) ? incumbent : null;
+        }
+        ModelSource source = first == null || isIncumbent(first) ? ModelSource.INCUMBENT : ModelSource.SERVED;
         return deployModel(state.replaceChoice(first, 1, Collections.emptyList()), source);
       }
       double incumbentLoss = incumbent == null ? Double.NaN : computeLoss(lossFunction, incumbent, ModelSource.INCUMBENT);
