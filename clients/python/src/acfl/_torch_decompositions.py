@@ -1,11 +1,14 @@
 """Rewrites of the ATen operators that PyTorch's ONNX exporter lacks, or converts badly."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 import torch
 from torch import Tensor
 from torch._decomp import core_aten_decompositions
+
+from acfl._torch_exact_operators import Rewrites, get_exact_rewrites
 
 aten = torch.ops.aten
 
@@ -15,14 +18,54 @@ def get_decompositions() -> dict[Any, Callable[..., Any]]:
     table: Any = core_aten_decompositions()
     return {
         **{key: item for key, item in table.items() if "backward" in str(key)},
+        **_list_overloads(get_exact_rewrites()),
         aten.unbind.int: _unbind,
         aten.select_backward.default: _compute_select_gradient,
         aten.index_put.default: _put_values,
-        aten.index_put_.default: _put_values_in_place,
+        aten.index_put_.default: partial(_apply_in_place, _put_values),
         aten.embedding_dense_backward.default: _compute_embedding_gradient,
         aten.convolution_backward.default: _compute_convolution_gradients,
         aten.max_pool2d_with_indices_backward.default: _compute_max_pool_gradient,
     }
+
+
+def _list_overloads(rewrites: Rewrites) -> Rewrites:
+    """Return the rewrite of each overload, also of one that works in place."""
+    table: Rewrites = {}
+    for packet, rewrite in rewrites.items():
+        rewrite = _prevent_recursion(rewrite)
+        variants = {packet: rewrite}
+        if in_place_packet := getattr(aten, packet.__name__ + "_", None):
+            variants[in_place_packet] = partial(_apply_in_place, rewrite)
+        for variant, function in variants.items():
+            for overload in (getattr(variant, name) for name in variant.overloads()):
+                if not any(argument.is_out for argument in overload._schema.arguments):
+                    table[overload] = function
+    return table
+
+
+def _prevent_recursion(rewrite: Callable[..., Any]) -> Callable[..., Any]:
+    """Let rewrite call its own operator."""
+    is_running = False
+
+    def call_rewrite(*arguments: Any, **options: Any) -> Any:
+        nonlocal is_running
+        if is_running:
+            return NotImplemented
+        is_running = True
+        try:
+            return rewrite(*arguments, **options)
+        finally:
+            is_running = False
+
+    return call_rewrite
+
+
+def _apply_in_place(
+    rewrite: Callable[..., Any], tensor: Tensor, *arguments: Any, **options: Any
+) -> Any:
+    result = rewrite(tensor, *arguments, **options)
+    return result if result is NotImplemented else tensor.copy_(result)
 
 
 def _unbind(tensor: Tensor, dim: int = 0) -> list[Tensor]:
@@ -47,12 +90,7 @@ def _put_values(
     if index.dtype == torch.bool:
         rows = tensor.flatten(0, index.ndim - 1)
         return _add_rows(rows, index.flatten().nonzero()[:, 0], values).view_as(tensor)
-    return _add_rows(tensor, index, values)
-
-
-def _put_values_in_place(tensor: Tensor, *arguments: Any) -> Any:
-    result = _put_values(tensor, *arguments)
-    return result if result is NotImplemented else tensor.copy_(result)
+    return _add_rows(tensor, torch.where(index < 0, index + tensor.shape[0], index), values)
 
 
 def _add_rows(tensor: Tensor, indices: Tensor, values: Tensor) -> Tensor:

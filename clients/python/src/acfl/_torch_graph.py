@@ -55,6 +55,7 @@ def export_graph(
     """
     from acfl._onnx_assembly import assemble_graph
     from acfl._torch_onnx import convert_function
+    from acfl._torch_operator_check import check_operators
 
     with use_training_mode(module):
         if tracking_layers := list_tracking_layers(module):
@@ -70,9 +71,14 @@ def export_graph(
                 functions[Mode.METRICS] = passes.compute_metrics
             # Tracing specializes an axis of size 1.
             inputs = passes.create_inputs(max(2, passes.row_count))
-            models = {mode: convert_function(item, inputs) for mode, item in functions.items()}
+            models, row_counts = {}, {passes.row_count, 1, passes.row_count + 1}
+            for mode, function in functions.items():
+                models[mode], boundary_row_counts = convert_function(function, inputs)
+                row_counts |= boundary_row_counts
             content = assemble_graph(models, passes.parameter_names)
-            _check_graph(Graph(content, thread_count=1), passes, functions)
+            _check_graph(Graph(content, thread_count=1), passes, functions, sorted(row_counts))
+            # Each of the other modes includes the loss.
+            check_operators([functions[mode] for mode in functions if mode != Mode.LOSS], inputs)
     return content
 
 
@@ -199,11 +205,14 @@ def _convert_tensor(tensor: torch.Tensor) -> torch.Tensor:
 
 
 def _check_graph(
-    graph: Graph, passes: _Passes, functions: Mapping[Mode, Callable[[Tensors], Tensors]]
+    graph: Graph,
+    passes: _Passes,
+    functions: Mapping[Mode, Callable[[Tensors], Tensors]],
+    row_counts: Sequence[int],
 ) -> None:
     """Compare graph with PyTorch in each mode, also for row counts that were not traced."""
     generator = torch.Generator().manual_seed(0)
-    for row_count in (passes.row_count, 1, passes.row_count + 1):
+    for row_count in row_counts:
         inputs = passes.create_inputs(row_count)
         # A tensor that starts at zero, as in LoRA, would hide an error in another's gradient.
         for name in passes.trainable_names:
