@@ -5,6 +5,8 @@ divided by the distance between two communities. A good signature gives a value 
 It imports a test module, so run it with PYTHONPATH=clients/python/tests.
 """
 
+import copy
+
 import numpy as np
 import torch
 
@@ -30,7 +32,7 @@ def create_reference(arrays):
 
 
 def compute_signatures(reference, numpy_client):
-    learner = FlowerLearner(numpy_client, adds_noise=False)
+    learner = FlowerLearner(lambda: copy.copy(numpy_client), adds_noise=False)
     trained, example_count = learner.train(reference.parameters, CONFIG)
     delta = reference.compute_signature(
         {name: values - reference.parameters[name] for name, values in trained.items()}

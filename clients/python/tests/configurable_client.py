@@ -3,7 +3,7 @@
 import torch
 from torch import nn
 
-from acfl.flower import FlowerLearner
+from flower_factory import create_learner
 
 LEARNING_RATE = 0.02
 
@@ -46,5 +46,5 @@ class ConfigurableClient:
     def measure_change(self):
         """Return the root mean square change of the first matrix in a training by the adapter."""
         parameters = {str(index): array for index, array in enumerate(self.initial_arrays)}
-        trained, _ = FlowerLearner(self).train(parameters, {})
+        trained, _ = create_learner(self).train(parameters, {})
         return float(((trained["0"] - parameters["0"]) ** 2).mean() ** 0.5)

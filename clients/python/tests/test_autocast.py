@@ -7,6 +7,7 @@ from torch import nn
 import acfl
 import acfl.flower
 import acfl.torch
+from flower_factory import create_learner
 from test_flower import create_client, generate_examples
 
 
@@ -33,7 +34,7 @@ def create_transformer_learner():
 def create_flower_learner():
     numpy_client = create_client(0, 500)
     task_file = acfl.flower.encode_task(numpy_client.get_parameters({}), client_config={"lr": 0.02})
-    return task_file, acfl.flower.FlowerLearner(numpy_client)
+    return task_file, create_learner(numpy_client)
 
 
 @pytest.mark.parametrize(

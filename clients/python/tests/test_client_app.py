@@ -115,7 +115,7 @@ def run_app_round(cluster, fake_flower):
     context = SimpleNamespace(run_id=1, node_id=2, node_config={"targets": [[2], [4]]}, state={})
     client = acfl.Client(cluster, "device", None)
     return lambda app=run_app, array_names=ARRAY_NAMES, **options: acfl.run_round(
-        client, ClientAppLearner(app, context, array_names, **options)
+        client, ClientAppLearner(app, context, array_names, adds_noise=True, **options)
     )
 
 
@@ -144,7 +144,7 @@ def test_misuse_is_reported(run_app_round):
     with pytest.raises(RuntimeError, match="out of memory"):
         run_app_round(lambda *_: Message(error=SimpleNamespace(reason="out of memory")))
     with pytest.raises(TypeError, match=r"use ClientAppLearner\(app, context\)"):
-        FlowerLearner(ClientFnApp())
+        FlowerLearner(ClientFnApp(), adds_noise=True)
     with pytest.raises(ValueError, match="get_parameters that is not overridden"):
         encode_task([])
 
@@ -153,7 +153,10 @@ def test_round_runs_client_fn_app_and_its_client(cluster, fake_flower):
     # The task orders the name "10" before "2".
     cluster.create_task(encode_task([np.zeros(1)] * 11, client_config={"lr": 0.5}))
     context = SimpleNamespace(run_id=1, node_id=2)
-    for learner in (ClientAppLearner(ClientFnApp(), context), FlowerLearner(Client())):
+    for learner in (
+        ClientAppLearner(ClientFnApp(), context, adds_noise=True),
+        FlowerLearner(Client, adds_noise=True),
+    ):
         result = acfl.run_round(acfl.Client(cluster, type(learner).__name__, None), learner)
         assert result.receipt.sequence == 1
         assert result.losses["local"] == sum(index**2 for index in range(11)) / 4

@@ -9,6 +9,7 @@ import pytest
 import acfl
 import acfl.flower
 import acfl.torch
+from flower_factory import create_learner
 from mean_learner import TASK_FILE, MeanLearner
 from test_flower import create_client
 
@@ -27,7 +28,7 @@ def test_failure_at_any_step_keeps_model(cluster, proxy, framework, step):
     else:
         arrays = create_client(0, 0).get_parameters({})
         cluster.create_task(acfl.flower.encode_task(arrays, client_config={"lr": 0.02}))
-        learner = acfl.flower.FlowerLearner(app)
+        learner = create_learner(app)
 
     def fail_forward_pass(*_):
         if step == "forward_pass" and next(remaining_counts) == 0:
@@ -53,7 +54,7 @@ def test_flower_client_ends_with_best_model(cluster):
     # Training on one label raises the loss of another, so the served model is the best.
     app.training_examples, app.held_out_examples = (inputs, 0 * labels), (inputs, 0 * labels + 1)
     cluster.create_task(acfl.flower.encode_task(app.get_parameters({}), client_config={"lr": 0.02}))
-    result = acfl.run_round(acfl.Client(cluster, "device", None), acfl.flower.FlowerLearner(app))
+    result = acfl.run_round(acfl.Client(cluster, "device", None), create_learner(app))
     np.testing.assert_array_equal(app.get_parameters({})[0], result.parameters["0"])
 
 

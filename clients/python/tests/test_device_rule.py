@@ -14,6 +14,7 @@ import acfl.flower
 import acfl.torch
 from acfl._decision import select_source
 from acfl._safetensors import encode_tensors
+from flower_factory import create_learner
 from test_state_file import FullDiskConnection
 
 TARGET = 10.0
@@ -200,5 +201,5 @@ def test_flower_client_keeps_incumbent(cluster, open_client, offers):
     numpy_client, offers.name = NumPyClient(), "0"
     with open_client() as client:
         for offers.value, expected in ((-1, 0), (6, 6), (4, 6)):
-            acfl.run_round(client, acfl.flower.FlowerLearner(numpy_client))
+            acfl.run_round(client, create_learner(numpy_client))
             assert numpy_client.value == expected

@@ -7,6 +7,7 @@ from torch import nn
 import acfl.flower
 import acfl.torch
 from configurable_client import ConfigurableClient
+from flower_factory import create_learner
 
 
 def assert_close_signatures(actual, expected):
@@ -29,9 +30,7 @@ def test_flower_signature_with_grad_scaler(cluster):
 
     cluster.create_task(acfl.flower.encode_task(ConfigurableClient().initial_arrays))
     actual, expected = (
-        acfl.flower.FlowerLearner(client, adds_noise=False).compute_signature(
-            cluster.get_reference(), {}
-        )
+        create_learner(client, adds_noise=False).compute_signature(cluster.get_reference(), {})
         for client in (ScalingClient(), ConfigurableClient())
     )
     assert_close_signatures(actual, expected)

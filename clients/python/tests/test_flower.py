@@ -7,7 +7,8 @@ from torch import nn
 
 import acfl
 from acfl._safetensors import decode_tensors
-from acfl.flower import FlowerLearner, encode_task
+from acfl.flower import encode_task
+from flower_factory import create_learner
 
 
 def generate_examples(community, example_count):
@@ -66,7 +67,7 @@ def reference(cluster):
 
 
 def compute_signature(numpy_client, reference):
-    return FlowerLearner(numpy_client, adds_noise=False).compute_signature(reference, {"lr": 0.02})
+    return create_learner(numpy_client, adds_noise=False).compute_signature(reference, {"lr": 0.02})
 
 
 def compute_finite_differences(numpy_client, reference):
@@ -133,7 +134,7 @@ def test_signature_is_recomputed_only_for_new_data(cluster):
     fit_counts = []
     for examples in [generate_examples(0, 50)] * 2 + [generate_examples(1, 50)]:
         numpy_client.held_out_examples, numpy_client.fit_count = examples, 0
-        acfl.run_round(client, FlowerLearner(numpy_client))
+        acfl.run_round(client, create_learner(numpy_client))
         fit_counts.append(numpy_client.fit_count)
     assert fit_counts == [3, 2, 3]
 
@@ -146,7 +147,7 @@ def test_client_without_evaluate_or_pytorch_trains(cluster, reference, monkeypat
     first, same, other, empty = (compute_signature(client, reference) for client in clients)
     assert np.linalg.norm(first - same) < np.linalg.norm(first - other) / 1.5
     assert empty is None
-    result = acfl.run_round(acfl.Client(cluster, "device", None), FlowerLearner(clients[0]))
+    result = acfl.run_round(acfl.Client(cluster, "device", None), create_learner(clients[0]))
     assert result.receipt.sequence == 1
 
 
@@ -160,7 +161,7 @@ def test_random_evaluation_is_rejected(reference):
 def test_adam_is_prepared_only_inside_learner(reference):
     numpy_client = create_client(0, 50)
     start = reference.parameters["0"].copy()
-    trained, _ = FlowerLearner(numpy_client).train(reference.parameters, {"lr": 0.02})
+    trained, _ = create_learner(numpy_client).train(reference.parameters, {"lr": 0.02})
     plain, _, _ = numpy_client.fit(list(reference.parameters.values()), {"lr": 0.02})
     # The first step of plain Adam moves every element by the learning rate.
     assert np.abs(plain[0] - start).min() > 0.019
@@ -168,7 +169,7 @@ def test_adam_is_prepared_only_inside_learner(reference):
 
 
 def test_round_uploads_result_of_fit(cluster, reference):
-    learner = FlowerLearner(create_client(0, 500))
+    learner = create_learner(create_client(0, 500))
     result = acfl.run_round(acfl.Client(cluster, "device", None), learner)
     assert result.receipt.sequence == 1
     assert result.losses["fine_tuned"] < result.losses["served"]

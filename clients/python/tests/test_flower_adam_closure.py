@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import torch
 
-from acfl.flower import FlowerLearner
+from flower_factory import create_learner
 
 
 class TokenClient:
@@ -32,7 +32,7 @@ class TokenClient:
 
 @pytest.mark.parametrize("uses_closure", [False, True])
 def test_mean_flower_update_raises_rare_token(uses_closure):
-    learners = [FlowerLearner(TokenClient(token, uses_closure)) for token in range(10)]
+    learners = [create_learner(TokenClient(token, uses_closure)) for token in range(10)]
     initial = {"0": np.zeros(100, np.float32)}
     mean = np.mean([learner.train(initial, {})[0]["0"] for learner in learners], axis=0)
     assert mean[:10].min() > 0

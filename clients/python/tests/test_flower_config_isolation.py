@@ -3,7 +3,8 @@
 import numpy as np
 
 import acfl
-from acfl.flower import FlowerLearner, encode_task
+from acfl.flower import encode_task
+from flower_factory import create_learner
 
 
 def test_fit_cannot_change_later_configs(cluster):
@@ -21,5 +22,5 @@ def test_fit_cannot_change_later_configs(cluster):
     cluster.create_task(encode_task([np.zeros((4, 16))], client_config={"lr": 0.01}))
     client = acfl.Client(cluster, "device", None)
     for _ in range(2):
-        acfl.run_round(client, FlowerLearner(ModifyingClient()))
+        acfl.run_round(client, create_learner(ModifyingClient()))
     assert learning_rates == {0.01}, f"fit received the learning rates {learning_rates}"

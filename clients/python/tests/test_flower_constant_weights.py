@@ -5,12 +5,13 @@ import pytest
 import torch
 from torch.utils.checkpoint import checkpoint
 
-from acfl.flower import FlowerLearner, encode_task
+from acfl.flower import encode_task
 from configurable_client import ConfigurableClient
+from flower_factory import create_learner
 
 
 def assert_parallel_signatures(reference, *clients):
-    learners = (FlowerLearner(client, adds_noise=False) for client in clients)
+    learners = (create_learner(client, adds_noise=False) for client in clients)
     first, second = (learner.compute_signature(reference, {}) for learner in learners)
     cosine = first @ second / np.linalg.norm(first) / np.linalg.norm(second)
     assert cosine > 0.99, f"the signatures of equal data have the cosine {cosine}"

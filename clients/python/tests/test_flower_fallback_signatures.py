@@ -5,7 +5,8 @@ import numpy as np
 import pytest
 
 import acfl
-from acfl.flower import FlowerLearner, encode_task
+from acfl.flower import encode_task
+from flower_factory import create_learner
 
 
 class MeanClient:
@@ -49,26 +50,26 @@ def test_failed_first_round_keeps_model(reference, proxy, held_out_count):
     client.get_reference()
     proxy.faults = [lambda _: httpx.Response(413)]
     with pytest.raises(acfl.RefusedError):
-        acfl.run_round(client, FlowerLearner(app))
+        acfl.run_round(client, create_learner(app))
     np.testing.assert_array_equal(app.mean, 7)
 
 
 def test_client_without_evaluation_ends_with_served_model(cluster, reference):
     app = MeanClient(np.ones((1, 4, 16)), [])
-    result = acfl.run_round(acfl.Client(cluster, "device", None), FlowerLearner(app))
+    result = acfl.run_round(acfl.Client(cluster, "device", None), create_learner(app))
     np.testing.assert_array_equal(app.mean, result.parameters["0"])
 
 
 def test_client_with_only_evaluation_data_uploads_nothing(cluster, reference):
     app = MeanClient([], np.ones((1, 4, 16)))
-    result = acfl.run_round(acfl.Client(cluster, "device", None), FlowerLearner(app))
+    result = acfl.run_round(acfl.Client(cluster, "device", None), create_learner(app))
     assert result.receipt is None
     np.testing.assert_array_equal(app.mean, result.parameters["0"])
 
 
 def test_undeclared_signature_follows_training_data(reference):
     first, second = (
-        FlowerLearner(
+        create_learner(
             MeanClient(np.full((100, 4, 16), mean), np.full((1, 4, 16), 0.1))
         ).compute_signature(reference, {})
         for mean in (1.0, -1.0)

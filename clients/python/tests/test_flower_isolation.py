@@ -9,6 +9,7 @@ import torch
 import acfl
 from acfl.flower import FlowerLearner, encode_task
 from configurable_client import LEARNING_RATE, ConfigurableClient
+from flower_factory import create_learner
 
 
 class StatefulClient(ConfigurableClient):
@@ -41,7 +42,7 @@ class StatefulClient(ConfigurableClient):
         return self.fit_count, self.personal, states
 
 
-@pytest.mark.parametrize("adds_noise", [None, False])
+@pytest.mark.parametrize("adds_noise", [True, False])
 def test_round_leaves_state_of_one_fit(cluster, adds_noise):
     learner, expected = FlowerLearner(StatefulClient, adds_noise=adds_noise), StatefulClient()
     cluster.create_task(encode_task(expected.initial_arrays))
@@ -54,15 +55,22 @@ def test_round_leaves_state_of_one_fit(cluster, adds_noise):
         torch.testing.assert_close(learner.client.export_state(), expected.export_state())
 
 
-def test_plain_client_gets_the_documented_extra_fits(cluster):
+def test_one_client_for_all_trainings_is_refused(cluster, proxy):
     app = StatefulClient()
     cluster.create_task(encode_task(app.initial_arrays))
-    client, fit_counts = acfl.Client(cluster, "device", None), []
-    for _ in range(2):
-        acfl.run_round(client, FlowerLearner(app))
-        fit_counts.append(app.fit_count)
-    assert fit_counts == [3, 5]
-    assert app.scheduler.last_epoch == 5 * len(app.batches)
+    with pytest.raises(TypeError, match="expected a function"):
+        FlowerLearner(app, adds_noise=False)
+    client = acfl.Client(acfl.Cluster(proxy.url), "device", None)
+    with pytest.raises(ValueError, match="the same client twice"):
+        acfl.run_round(client, FlowerLearner(lambda: app, adds_noise=False))
+    assert (app.fit_count, proxy.list_uploads()) == (0, [])
+
+
+def test_noise_must_be_declared():
+    with pytest.raises(TypeError, match="adds_noise"):
+        FlowerLearner(StatefulClient)
+    with pytest.raises(ValueError, match="adds_noise is None"):
+        FlowerLearner(StatefulClient, adds_noise=None)
 
 
 class PersonalHeadClient:
@@ -79,14 +87,14 @@ class PersonalHeadClient:
 
 
 def test_rejected_pass_of_fine_tuning_leaves_personal_head():
-    learner = FlowerLearner(lambda: PersonalHeadClient())
+    learner = FlowerLearner(PersonalHeadClient, adds_noise=True)
     personal = acfl.fine_tune(learner, {"0": np.zeros(1)})
     assert (personal.loss, personal.pass_count, learner.client.head) == (1, 0, 0)
 
 
-def test_rejected_pass_in_plain_client_is_reported():
-    with pytest.raises(ValueError, match=r"from 1\.0 to 2\.0.*factory"):
-        acfl.fine_tune(FlowerLearner(PersonalHeadClient()), {"0": np.zeros(1)})
+def test_rejected_pass_in_shared_head_is_reported():
+    with pytest.raises(ValueError, match=r"from 1\.0 to 2\.0.*trained layers"):
+        acfl.fine_tune(create_learner(PersonalHeadClient()), {"0": np.zeros(1)})
 
 
 class AveragingClient(ConfigurableClient):

@@ -4,6 +4,7 @@ import numpy as np
 
 import acfl
 from acfl.flower import FlowerLearner, encode_task
+from flower_factory import create_learner
 
 
 class NegativeLossClient:
@@ -16,7 +17,7 @@ class NegativeLossClient:
 
 def test_round_accepts_negative_loss(cluster):
     cluster.create_task(encode_task([np.zeros((4, 16))]))
-    learner = FlowerLearner(NegativeLossClient())
+    learner = create_learner(NegativeLossClient())
     assert acfl.run_round(acfl.Client(cluster, "device", None), learner).receipt is not None
 
 
@@ -32,4 +33,4 @@ def test_round_accepts_loss_of_0(cluster):
     cluster.create_task(encode_task([np.zeros((4, 16))]))
     app = NegativeLossClient()
     app.evaluate = lambda arrays, config: (0.0, 100, {})
-    assert acfl.run_round(acfl.Client(cluster, "device", None), FlowerLearner(app)).receipt
+    assert acfl.run_round(acfl.Client(cluster, "device", None), create_learner(app)).receipt

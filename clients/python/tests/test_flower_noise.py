@@ -6,6 +6,7 @@ import torch
 
 from acfl.flower import FlowerLearner, encode_task
 from configurable_client import LEARNING_RATE, ConfigurableClient
+from flower_factory import create_learner
 
 NOISE_DEVIATION = 1e-3
 
@@ -129,15 +130,14 @@ def reference(cluster):
     return cluster.get_reference()
 
 
-@pytest.mark.parametrize("options", [{}, {"adds_noise": True}])
-def test_signature_is_function_of_result_of_one_fit(reference, options):
+def test_signature_is_function_of_result_of_one_fit(reference):
     for client_type in (
         *(RecordingClient, OutputNoiseClient, ClippingClient, GradientNoiseClient),
         *(ProportionalNoiseClient, SeededNoiseClient, OtherFrameworkClient),
     ):
         client, results = client_type(), []
         client.record_result = results.append
-        signature = FlowerLearner(client, **options).compute_signature(reference, {})
+        signature = create_learner(client).compute_signature(reference, {})
         (result,) = results
         sketch = reference.compute_signature(
             {name: reference.parameters[name] - result[int(name)] for name in "0123"}
@@ -146,7 +146,7 @@ def test_signature_is_function_of_result_of_one_fit(reference, options):
 
 
 def test_stored_gradient_signature_is_not_sent_without_declaration(reference):
-    learner = FlowerLearner(RecordingClient)
+    learner = FlowerLearner(RecordingClient, adds_noise=True)
     losses = repr([learner.evaluate(reference.create_probe_model(seed), {}) for seed in range(2)])
     declared = FlowerLearner(RecordingClient, adds_noise=False).compute_fingerprint(reference, {})
     # Releases 0.3.0 and 0.3.1 stored signatures under the first two.
@@ -160,7 +160,7 @@ def test_declared_signature_does_not_depend_on_optimizer(reference, batch_count)
         *(RecordingClient, DecayingClient, RegularizingClient),
         *(OwnMomentumClient, NormalizingClient),
     ):
-        learner = FlowerLearner(client_type(), adds_noise=False)
+        learner = create_learner(client_type(), adds_noise=False)
         learner.client.batches = learner.client.batches[:1] * batch_count
         signatures.append(learner.compute_signature(reference, {}))
     np.testing.assert_allclose(signatures[1:], signatures[:1] * 4, atol=1e-6)

@@ -4,8 +4,9 @@ import math
 
 import torch
 
-from acfl.flower import FlowerLearner, encode_task
+from acfl.flower import encode_task
 from configurable_client import LEARNING_RATE, ConfigurableClient
+from flower_factory import create_learner
 
 
 def test_fused_adam_learns_with_grad_scaler():
@@ -76,6 +77,6 @@ def test_restored_adam_state_steps_at_most_learning_rate(cluster):
 
     client = StatefulClient()
     cluster.create_task(encode_task(client.initial_arrays))
-    FlowerLearner(client, adds_noise=False).compute_signature(cluster.get_reference(), {})
+    create_learner(client, adds_noise=False).compute_signature(cluster.get_reference(), {})
     change, max_change = client.measure_change(), len(client.batches) * LEARNING_RATE
     assert change < max_change, f"the training changes the weights by {change}"

@@ -9,6 +9,7 @@ import pytest
 import acfl
 import acfl.flower
 import acfl.torch
+import flower_factory
 from mean_learner import TASK_FILE, MeanLearner
 from test_client import run_operation
 from test_flower import create_client
@@ -40,7 +41,7 @@ def create_learner(request, cluster, app):
         return *evaluate(parameters, config)[:2], {"top_1": 0.25, "undeclared": "text"}
 
     app.evaluate = evaluate_with_metrics
-    return lambda: acfl.flower.FlowerLearner(app)
+    return lambda: flower_factory.create_learner(app)
 
 
 def test_deferred_round_loads_deployed_model(cluster, node_url, app, create_learner):

@@ -84,19 +84,25 @@ def test_fused_step_continues_after_overflow():
 
 
 @pytest.mark.parametrize("base_type", [torch.optim.Adam, torch.optim.AdamW])
-def test_subclass_is_unchanged_with_warning(base_type):
-    class UnscalingAdam(base_type):
-        def step(self, argument):
-            self.param_groups[0]["params"][0].grad /= argument.scale
+def test_subclass_that_overrides_step_is_refused(base_type):
+    class OverridingAdam(base_type):
+        def step(self):
             return super().step()
 
-    parameter, argument = torch.nn.Parameter(torch.zeros(2)), partial(print)
-    parameter.grad, argument.scale = torch.tensor([1.0, 7.0]), 1024
-    with pytest.warns(UserWarning, match="UnscalingAdam sends biased updates"):
-        optimizer = prepare_optimizer(UnscalingAdam([parameter], lr=0.1))
-    optimizer.step(argument)
-    np.testing.assert_allclose(parameter.detach(), -0.1, atol=1e-3)
-    assert optimizer.param_groups[0]["betas"][0] == 0.9
+    with pytest.raises(TypeError, match="OverridingAdam overrides step"):
+        prepare_optimizer(OverridingAdam([torch.nn.Parameter(torch.zeros(2))]))
+
+
+@pytest.mark.parametrize("base_type", [torch.optim.Adam, torch.optim.AdamW])
+def test_subclass_that_inherits_step_is_prepared(base_type):
+    parameters = []
+    for optimizer_type in (base_type, type("Subclass", (base_type,), {})):
+        parameters.append(parameter := torch.nn.Parameter(torch.zeros(2)))
+        optimizer = prepare_optimizer(optimizer_type([parameter], lr=0.1))
+        for _ in range(3):
+            parameter.grad = torch.tensor([1.0, 7.0])
+            optimizer.step()
+    torch.testing.assert_close(*parameters)
 
 
 def test_hook_sees_real_step_count():

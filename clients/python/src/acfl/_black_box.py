@@ -27,10 +27,10 @@ _LOSS_TOLERANCE = 1e-6
 class BlackBoxLearner(acfl.Learner):
     """Derives signatures from train and evaluate, which must not modify their arguments."""
 
-    def __init__(self, adds_noise: bool | None) -> None:
-        if adds_noise not in (None, True, False):
-            raise ValueError(f"adds_noise is {adds_noise!r}, expected True, False or None")
-        self._adds_noise = adds_noise is None or adds_noise
+    def __init__(self, adds_noise: bool) -> None:
+        if adds_noise not in (True, False):
+            raise ValueError(f"adds_noise is {adds_noise!r}, expected True or False")
+        self._adds_noise = adds_noise
 
     def compute_fingerprint(self, reference: acfl.Reference, config: Any) -> str | None:
         losses = [

@@ -63,7 +63,7 @@ def fine_tune(
             if loss is not None and not loss <= model.loss + _LOSS_TOLERANCE * abs(model.loss):
                 raise ValueError(
                     f"a rejected pass raised the loss of the result from {model.loss} to {loss}; "
-                    "include all trained layers in the parameters, or give FlowerLearner a factory"
+                    "include all trained layers in the parameters"
                 )
         learner.load_model(copy_parameters(model.parameters))
     return model

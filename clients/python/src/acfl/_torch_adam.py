@@ -1,6 +1,6 @@
 """Adam for the few steps of one round. journal/adam-clients.md has the alternatives."""
 
-import warnings
+import inspect
 from typing import Any
 from weakref import WeakSet
 
@@ -24,13 +24,20 @@ def prepare_optimizer(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer
     tensor, and beta1 becomes 0, which weighs all batches equally; the cluster has its own momentum.
     The root mean square of a tensor's step stays at most the learning rate.
 
-    Any other optimizer is returned unchanged, and a subclass of these two with a warning.
+    Any other optimizer is returned unchanged.
+
+    Raises:
+        TypeError: optimizer is of a subclass of these two that overrides step.
     """
-    if type(optimizer) not in _ADAM_TYPES:
-        if isinstance(optimizer, _ADAM_TYPES):
-            name = type(optimizer).__name__
-            warnings.warn(f"{name} sends biased updates; use Adam or AdamW itself", stacklevel=1)
-    elif optimizer not in _prepared_optimizers:
+    if isinstance(optimizer, _ADAM_TYPES) and optimizer not in _prepared_optimizers:
+        # PyTorch wraps the method of each class, to run its hooks.
+        if inspect.unwrap(type(optimizer).step) not in [
+            inspect.unwrap(item.step) for item in _ADAM_TYPES
+        ]:
+            raise TypeError(
+                f"{type(optimizer).__name__} overrides step, so its updates would be biased "
+                "against rare tokens; use Adam or AdamW with a step hook, or SGD"
+            )
         _prepared_optimizers.add(optimizer)
         optimizer.register_step_pre_hook(disable_compilation(_begin_step))
         handle: Any = optimizer.register_step_post_hook(disable_compilation(_end_step))

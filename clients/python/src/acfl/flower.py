@@ -143,27 +143,33 @@ class FlowerLearner(_FlowerAdapter):
     Args:
         numpy_client: A function that creates the application's client. Its first result is the
             attribute client, which each round trains once. The trainings for the signature, the
-            local model and fine_tune each use a new one. If it is a client, it gets those too.
-        adds_noise: False declares that the training neither clips nor adds noise for privacy.
-            Otherwise the signature derives from a training's result, instead of its gradients.
+            local model and fine_tune each use a new one.
+        adds_noise: Whether the training clips or adds noise for privacy. If so, the signature
+            derives from a training's result, and also reflects the client's amount of data.
     """
 
-    def __init__(
-        self, numpy_client: Callable[[], Any] | NumPyClient, *, adds_noise: bool | None = None
-    ) -> None:
+    def __init__(self, numpy_client: Callable[[], Any], *, adds_noise: bool) -> None:
         super().__init__(adds_noise)
-        source: Any = numpy_client
-        is_client = hasattr(source, "fit") and not isinstance(source, type)
-        self._create_client = (lambda: source) if is_client else source
+        self._create_client = numpy_client
         try:
             inspect.signature(self._create_client).bind()
         except TypeError as error:
             raise TypeError(
-                f"numpy_client is a {type(source).__name__}, expected a client or a function "
-                "without arguments; for a ClientApp use ClientAppLearner(app, context)"
+                f"numpy_client is a {type(numpy_client).__name__}, expected a function without "
+                "arguments that creates a client, such as lambda: MyClient(partition); "
+                "for a ClientApp use ClientAppLearner(app, context)"
             ) from error
         self.client: Any = self._create_client()
         self._numpy_client = _adapt_client(self.client)
+
+    def _create_disposable_client(self) -> Any:
+        client = self._create_client()
+        if _get_owner(client) is _get_owner(self.client):
+            raise ValueError(
+                "numpy_client returned the same client twice, expected a new one; an extra "
+                "training would advance its optimizer and counters"
+            )
+        return _adapt_client(client)
 
     def _export_model(self) -> acfl.Parameters | None:
         # The method is optional, and can raise before a model's first training.
@@ -173,8 +179,7 @@ class FlowerLearner(_FlowerAdapter):
 
     def _set_parameters(self, parameters: acfl.Parameters) -> None:
         # Flower does not define this method, but its examples give it to a NumPyClient.
-        # The result of NumPyClient.to_client holds the application's object in numpy_client.
-        owner = getattr(self.client, "numpy_client", self.client)
+        owner = _get_owner(self.client)
         try:
             if hasattr(owner, "set_parameters"):
                 owner.set_parameters(_convert_to_arrays(parameters))
@@ -184,7 +189,7 @@ class FlowerLearner(_FlowerAdapter):
 
     @mark_read_only
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
-        client = _adapt_client(self._create_client()) if self._is_isolated else self._numpy_client
+        client = self._create_disposable_client() if self._is_isolated else self._numpy_client
         arrays = _convert_to_arrays(parameters)
         with _prepare_torch_optimizers():
             arrays, example_count, _ = client.fit(arrays, copy.deepcopy(config))
@@ -199,6 +204,11 @@ class FlowerLearner(_FlowerAdapter):
             _convert_to_arrays(parameters), copy.deepcopy(config)
         )
         return loss, example_count, metrics
+
+
+def _get_owner(client: Any) -> Any:
+    """The result of NumPyClient.to_client holds the application's object in numpy_client."""
+    return getattr(client, "numpy_client", client)
 
 
 def _adapt_client(client: Any) -> Any:
@@ -254,7 +264,7 @@ class ClientAppLearner(_FlowerAdapter):
         array_names: Iterable[str] | None = None,
         *,
         loss_metric: str = "eval_loss",
-        adds_noise: bool | None = None,
+        adds_noise: bool,
     ) -> None:
         super().__init__(adds_noise)
         self._flower = importlib.import_module("flwr.app")
