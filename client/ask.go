@@ -125,6 +125,9 @@ func convertRefusal(err error) Answer {
 
 // recordRefusal reports whether the error of a check-in stands for a deferral, and then stores its delay.
 func (c *Client) recordRefusal(err error) bool {
+	if HasCode(err, api.CodeTaskMismatch) {
+		c.cluster.deleteDeferredTask()
+	}
 	delay := convertRefusal(err).NextUploadDelay
 	if delay > 0 {
 		c.suspendRequests(delay)
@@ -133,9 +136,12 @@ func (c *Client) recordRefusal(err error) bool {
 }
 
 func (c *Client) suspendRequests(delay time.Duration) {
+	delay = min(delay, api.RefreshIntervalSeconds*time.Second)
 	next := c.state
-	next.AskAfter = c.options.Now().Add(min(delay, api.RefreshIntervalSeconds*time.Second)).Unix()
-	c.advanceState(next)
+	next.AskAfter = c.options.Now().Add(delay).Unix()
+	if c.advanceState(next); c.options.Store != nil {
+		c.cluster.saveDeferredTask(delay)
+	}
 }
 
 // ListClientTasks returns the tasks that a client with these attributes may train for. It needs no Connect,

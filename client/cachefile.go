@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"net"
 	"os"
@@ -64,16 +63,11 @@ func (c *Cluster) runWithCacheLock(fileName string, write func() error) error {
 	return write()
 }
 
-// clearAndSaveCacheFile first frees the disk space of an existing file, and leaves an empty one. The replacement
-// of such a file, or of one that hasStoredKey, may fail, so that an upgraded device connects on a full disk.
-func (c *Cluster) clearAndSaveCacheFile(fileName, key string, body []byte, hasStoredKey bool) error {
+// clearAndSaveCacheFile first frees the disk space of an existing file.
+func (c *Cluster) clearAndSaveCacheFile(fileName, key string, body []byte) error {
 	return c.runWithCacheLock(fileName, func() error {
-		path := filepath.Join(c.cacheDirectory, fileName)
-		isCleared := os.Remove(path) == nil && os.WriteFile(path, nil, 0o600) == nil
-		if err := c.writeCacheFile(fileName, key, body); err != nil && !isCleared && !hasStoredKey {
-			return err
-		}
-		return nil
+		_ = os.Remove(filepath.Join(c.cacheDirectory, fileName)) // The write replaces a file that remains.
+		return c.writeCacheFile(fileName, key, body)
 	})
 }
 
@@ -82,12 +76,8 @@ func (c *Cluster) saveCacheFile(fileName, key string, body []byte) error {
 }
 
 func (c *Cluster) writeCacheFile(fileName, key string, body []byte) error {
-	err := replaceFile(filepath.Join(c.cacheDirectory, fileName), func(writer io.Writer) error {
+	return replaceFile(filepath.Join(c.cacheDirectory, fileName), func(writer io.Writer) error {
 		_, err := (&net.Buffers{[]byte(key + "\n"), body, c.computeChecksum(key, body)}).WriteTo(writer)
 		return err
 	})
-	if err != nil {
-		return permanentError{fmt.Errorf("write a cache file: %w", err)}
-	}
-	return nil
 }

@@ -23,6 +23,8 @@ import (
 // maxOfferCount is the number of check-ins of one call that can receive a training URL.
 const maxOfferCount = 2
 
+var errPreviousUpload = errors.New("resume the previous upload")
+
 // trainingModelExpiredError reports that the URL of the training model expired during the download of served.
 type trainingModelExpiredError struct {
 	error
@@ -71,7 +73,7 @@ type Client struct {
 // Assignment is the result of a check-in: the offered model, the parameters to train from, and the ticket to upload with.
 type Assignment struct {
 	GroupModel
-	// Entry is the registry entry of the offered model, or empty if the cluster named none.
+	// Entry is the registry entry of the offered model.
 	Entry string
 	// TrainingParameters are a copy of Parameters, unless the cluster named another model to train from.
 	// Never deploy them unchanged: they are not checked.
@@ -169,7 +171,7 @@ func (c *Client) CheckIn(ctx context.Context, signature []float32) (*Assignment,
 func (c *Client) prepareCheckIn(ctx context.Context, isDeciding bool) (request, error) {
 	if c.state.Pending != nil {
 		if _, err := c.sendPending(ctx, true); err != nil {
-			return request{}, fmt.Errorf("resume the previous upload: %w", err)
+			return request{}, fmt.Errorf("%w: %w", errPreviousUpload, err)
 		}
 	}
 	r := c.newRequest(http.MethodPost, c.path+"/checkins")
@@ -220,7 +222,8 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, mode checkInM
 	}
 	// The cluster's number is the higher one if this client was reinstalled.
 	assignment.Sequence = max(c.state.LastSequence, assignment.LastSequence) + 1
-	assignment.Entry = getOpaqueHeader(header, api.HeaderEntry, api.MaxEntryBytes)
+	// A node of release 0.3 names no entry, and a rollback after its upgrade must reach the model.
+	assignment.Entry = cmp.Or(getOpaqueHeader(header, api.HeaderEntry, api.MaxEntryBytes), api.FormatEntry(assignment.Group, assignment.Version, 0))
 	assignment.headEntry = cmp.Or(getOpaqueHeader(header, api.HeaderHeadEntry, api.MaxEntryBytes), assignment.Entry)
 	if path := header.Get(api.HeaderHeadURL); mode.isDeciding && path != "" {
 		// A head that cannot be downloaded is no candidate.
@@ -305,6 +308,8 @@ func (c *Client) downloadModels(ctx context.Context, r request, held *Model) (_ 
 		if model.Version < c.state.VersionFloor {
 			return fmt.Errorf("model version %d is below version %d, which this client has received", model.Version, c.state.VersionFloor)
 		}
+		// A download can fail, and a later check-in of the call need not repeat the withdrawal.
+		c.advanceState(c.state.applyWithdrawal(r.header, header))
 		model.Model, err = c.readModel(ctx, reply, model.Group, held)
 		if candidate = nil; err == nil && header.Get(api.HeaderTrainingURL) != "" {
 			candidate, err = c.getNamedModel(ctx, model.Group, header.Get(api.HeaderTrainingURL))
@@ -320,7 +325,7 @@ func (c *Client) downloadModels(ctx context.Context, r request, held *Model) (_ 
 	next := c.state
 	next.VersionFloor = model.Version
 	next.Received = cmp.Or(getOpaqueHeader(header, api.HeaderReceived, api.MaxReceivedBytes), next.Received)
-	c.advanceState(next.applyWithdrawal(r.header, header))
+	c.advanceState(next)
 	c.base = cmp.Or(model.base, c.base)
 	model.Model = c.cluster.copyUnlessShared(model.Model)
 	return &Assignment{GroupModel: model, candidate: candidate}, header, nil

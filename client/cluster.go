@@ -110,6 +110,7 @@ type Cluster struct {
 }
 
 // Connect downloads the task, and its reference model unless options.CacheDirectory has it.
+// While a Client with that directory may send no request, it takes the task from there too.
 func Connect(ctx context.Context, options Options) (*Cluster, error) {
 	// An invalid encoding is reported before any request.
 	if _, err := options.ResolveEncodings(0); err != nil {
@@ -218,11 +219,20 @@ func validateValues(name string, values []float32, expectedLength int, isStatist
 }
 
 func (c *Cluster) loadTask(ctx context.Context, options Options) error {
+	// The stored task can lack the external tensors of an updated application, or its reference.
+	if schema := c.loadDeferredTask(); schema != nil && c.setTask(ctx, schema, options) == nil {
+		return nil
+	}
+	c.deleteDeferredTask()
 	schema, err := c.downloadTask(ctx, request{token: c.token})
 	if err != nil {
 		return err
 	}
-	c.task.Store(&schema)
+	return c.setTask(ctx, &schema, options)
+}
+
+func (c *Cluster) setTask(ctx context.Context, schema *api.Task, options Options) error {
+	c.task.Store(schema)
 	// Connect has validated the encodings.
 	options, _ = options.ResolveEncodings(schema.ParameterCount)
 	c.uploadDType, _ = tensor.GetDType(options.UploadEncoding)

@@ -181,6 +181,8 @@ func (s FileStore) loadModelFile() (*DeployedModel, error) {
 	return model, err
 }
 
+func appendChecksum(body []byte) []byte { return binary.LittleEndian.AppendUint64(body, xxh3.Hash(body)) }
+
 // cutChecksum returns content without its last bytes, and whether those are the little-endian XXH3 of the others.
 func cutChecksum(content []byte) (body []byte, isValid bool) {
 	length := len(content) - checksumBytes

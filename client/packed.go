@@ -72,7 +72,8 @@ func (c *Client) getBase(ctx context.Context, group uint64, name string) (*baseM
 		return nil, describeInvalidModel(err)
 	}
 	c.cluster.latestBase.Store(base)
-	return base, c.cluster.saveCacheFile(baseFileName, name, body)
+	_ = c.cluster.saveCacheFile(baseFileName, name, body) // The next process downloads what the cache lacks.
+	return base, nil
 }
 
 // decodeOffsets returns the offset of each packed tensor of file. base may be nil if file names none.

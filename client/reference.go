@@ -118,7 +118,8 @@ func (c *Cluster) loadImmutable(ctx context.Context, source immutableBody, decod
 		if err := decodeBody(body); err != nil {
 			return err
 		}
-		return c.clearAndSaveCacheFile(source.fileName, cacheKey, body, storedKey != "")
+		_ = c.clearAndSaveCacheFile(source.fileName, cacheKey, body) // The next process downloads what the cache lacks.
+		return nil
 	})
 }
 

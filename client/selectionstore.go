@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
-	"github.com/zeebo/xxh3"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/atomicfile"
@@ -96,7 +94,7 @@ func (s selectionStore) loadState() (state selectionState, _ error) {
 func (s selectionStore) saveState(state selectionState) error {
 	content, err := json.Marshal(state)
 	if err == nil {
-		err = s.writeFile(selectionFileName, binary.LittleEndian.AppendUint64(content, xxh3.Hash(content)))
+		err = s.writeFile(selectionFileName, appendChecksum(content))
 	}
 	if err != nil {
 		return err

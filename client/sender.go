@@ -74,7 +74,7 @@ func newSender(options Options) (*sender, error) {
 		s.ownTransport = NewTransport(options.RootCAs)
 		s.options.HTTPClient = &http.Client{Transport: s.ownTransport}
 	}
-	s.options.HTTPClient = restrictRedirects(*s.options.HTTPClient)
+	s.options.HTTPClient = restrictRedirects(*s.options.HTTPClient, options.Endpoints...)
 	var err error
 	s.pool, err = newEndpointPool(options.Endpoints, s.options.HTTPClient)
 	return s, err

@@ -29,6 +29,7 @@ func (c *Cluster) verifyReplyTask(ctx context.Context, header http.Header, token
 func (c *Cluster) downloadSameTask(ctx context.Context, r request) (api.Task, error) {
 	schema, err := c.downloadTask(ctx, r)
 	if err == nil && schema.TaskID != c.task.Load().TaskID {
+		c.deleteDeferredTask()
 		return api.Task{}, api.NewProblem(api.CodeTaskMismatch, "the cluster now trains another task, %s: connect again", schema.TaskID)
 	}
 	return schema, err

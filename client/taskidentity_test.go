@@ -42,18 +42,20 @@ func TestConnectSucceedsIfUnverifiedReferenceCannotBeReplaced(t *testing.T) {
 			require.NoError(h, err)
 			restarted.Close()
 		}
-		fileBytes := require.Value(os.Stat(filepath.Join(h.options.CacheDirectory, referenceFileName))).Size()
-		require.True(h, fileBytes == 0, "the unverified file had %d bytes during its replacement, expected 0", fileBytes)
+		// The unverified file has freed its space before the write.
+		_, err := os.Stat(filepath.Join(h.options.CacheDirectory, referenceFileName))
+		require.ErrorIs(h, err, os.ErrNotExist)
 	})
 }
 
-func TestConnectReportsFailedFirstWriteOfReference(t *testing.T) {
+func TestConnectSucceedsIfFirstWriteOfReferenceFails(t *testing.T) {
 	runWithHarness(t, Options{CacheDirectory: t.TempDir()}, func(h *harness) {
 		path := filepath.Join(h.options.CacheDirectory, referenceFileName)
 		require.NoError(h, os.Remove(path))
 		require.NoError(h, os.Mkdir(path+".tmp", 0o700))
-		_, err := Connect(h.Context(), h.options)
-		require.ErrorContains(h, err, "write a cache file")
+		restarted := require.Value(Connect(h.Context(), h.options))
+		defer restarted.Close()
+		require.Value(restarted.ComputeSignature(restarted.GetReference().Parameters))
 	})
 }
 

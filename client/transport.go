@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"regexp"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -76,12 +78,14 @@ func checkEncryption(outgoing *http.Request, via []*http.Request) error {
 }
 
 // restrictRedirects returns a copy of httpClient that applies checkEncryption and maxRedirectCount to redirects.
-func restrictRedirects(httpClient http.Client) *http.Client {
+// It resolves a node's redirect against the one of endpoints that has sent it.
+func restrictRedirects(httpClient http.Client, endpoints ...string) *http.Client {
 	checkCallerPolicy := httpClient.CheckRedirect
 	httpClient.CheckRedirect = func(outgoing *http.Request, via []*http.Request) error {
 		if len(via) > maxRedirectCount {
 			return permanentError{fmt.Errorf("more than %d redirects", maxRedirectCount)}
 		}
+		restoreBasePath(outgoing, via[0].URL.String(), endpoints)
 		if checkCallerPolicy != nil {
 			if err := checkCallerPolicy(outgoing, via); err != nil {
 				return err
@@ -90,6 +94,22 @@ func restrictRedirects(httpClient http.Client) *http.Client {
 		return checkEncryption(outgoing, via)
 	}
 	return &httpClient
+}
+
+// nodeLocationPattern matches the redirect of a node, and captures its part after the task's name.
+var nodeLocationPattern = regexp.MustCompile(`^(?:/tasks/[^/]+)?(/v1/.*)`)
+
+// restoreBasePath adds a gateway's path prefix, which a node does not know, to the redirected request outgoing.
+func restoreBasePath(outgoing *http.Request, firstURL string, endpoints []string) {
+	match := nodeLocationPattern.FindStringSubmatch(outgoing.Response.Header.Get("Location"))
+	for _, endpoint := range endpoints {
+		base := strings.TrimRight(strings.TrimSpace(endpoint), "/")
+		if match != nil && strings.HasPrefix(firstURL, base+"/v1/") && !strings.HasPrefix(outgoing.URL.String(), base+"/v1/") {
+			if resolved, err := url.Parse(base + match[1]); err == nil && resolved.Host == outgoing.URL.Host {
+				outgoing.URL = resolved
+			}
+		}
+	}
 }
 
 func dialNode(ctx context.Context, network, address string) (net.Conn, error) {

@@ -94,6 +94,7 @@ var suites = map[string]struct {
 		"quota":         checkQuota,
 		"capacity":      checkCapacity,
 		"eligibility":   checkEligibility,
+		"replaced_task": checkTaskReplacedInDeferral,
 	}},
 	"sampling": {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{
 		"metrics":          checkMetrics,
@@ -101,6 +102,7 @@ var suites = map[string]struct {
 		"local_baseline":   checkLocalBaseline,
 		"no_training_data": checkRoundWithoutTrainingData,
 		"pending_upload":   checkSignatureOnlyWithUpload,
+		"refused_upload":   checkRefusedPendingUpload,
 	}},
 	"resumable": {nodeCount: 1, rowCount: 4096, scenarios: map[string]scenario{
 		"interrupted":        checkResumedUpload,

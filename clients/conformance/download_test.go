@@ -56,9 +56,8 @@ func checkInterruptedDownload(t *testing.T, d *device) {
 	d.requireServedModel(t)
 }
 
-// checkPackedDifferences trains until the client has updated its base by a difference.
-func checkPackedDifferences(t *testing.T, d *device) {
-	d.encoding = api.EncodingPacked
+// trainUntilDifference trains until the client has updated its base by a difference.
+func (d *device) trainUntilDifference(t *testing.T) {
 	hasBaseQuery := func(a attempt) bool {
 		return strings.HasPrefix(a.URL.Path, api.ModelsPath) && a.URL.Query().Has("base")
 	}
@@ -73,6 +72,11 @@ func checkPackedDifferences(t *testing.T, d *device) {
 		d.requireServedModel(t)
 		return slices.ContainsFunc(d.listAttempts(kindDownload), hasBaseQuery)
 	})
+}
+
+func checkPackedDifferences(t *testing.T, d *device) {
+	d.encoding = api.EncodingPacked
+	d.trainUntilDifference(t)
 	d.requireReceipt("upload 0.01 1", 1)
 	if uploaded, _ := d.decodeLastDelta(); math.Abs(sumMagnitudes(uploaded)/float64(len(uploaded))-0.01) > 1e-3 {
 		t.Errorf("the delta's %d magnitudes add to %v, expected a mean of 0.01", len(uploaded), sumMagnitudes(uploaded))

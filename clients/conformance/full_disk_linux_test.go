@@ -15,6 +15,8 @@ func init() {
 	scenarios["unstorable_decision"] = checkUnstorableDecision
 	scenarios["full_disk_withdrawal"] = checkWithdrawalOnFullDisk
 	scenarios["full_disk_selection"] = checkPublishedWithdrawalOnFullDisk
+	scenarios["full_disk_new_task"] = checkFirstDownloadsOnFullDisk
+	suites["packed_model"].scenarios["full_disk"] = checkNewModelOnFullDisk
 }
 
 // limitFileSize applies until the driver restarts. With 0, a file can only be created, truncated, renamed or deleted.
@@ -43,6 +45,27 @@ func checkUnstorableDecision(t *testing.T, d *device) {
 	g.offerModel("1", api.HeaderWithdrawn, api.HeaderTrue)
 	g.requireDecision("initial", 0, 0, 3)
 	g.requireModelAfterRestart(0)
+}
+
+// checkFirstDownloadsOnFullDisk limits the files to less than the reference.
+func checkFirstDownloadsOnFullDisk(t *testing.T, d *device) {
+	d.setClockOffset(0)
+	d.limitFileSize(d.cluster.task.ParameterCount)
+	d.requireServedModel(t)
+}
+
+// checkNewModelOnFullDisk requires a check-in and a refresh after the group's model and its base have changed.
+func checkNewModelOnFullDisk(t *testing.T, d *device) {
+	d.encoding = api.EncodingPacked
+	d.injectPersistentFault(kindAsk, deferRequest(api.DeferralGroup))
+	d.requireDeferredRound(api.DeferralGroup, 1, 1)
+	d.trainUntilDifference(t)
+	d.limitFileSize(0)
+	d.injectFaults(kindDownload)
+	d.trainUntilDifference(t)
+	d.setClockOffset(2 * day)
+	r := d.requireDeferredRound(api.DeferralGroup, 1, 1)
+	require.True(t, r.source == "incumbent" || r.source == "initial", "the round is %+v, expected a model that needs no space", r)
 }
 
 func checkWithdrawalOnFullDisk(_ *testing.T, d *device) {

@@ -179,8 +179,32 @@ func checkCapacity(_ *testing.T, d *device) {
 	d.requireDeferredRound(api.DeferralCapacity, 1, 1)
 	d.killDriver()
 	d.requireDeferredRound(api.DeferralCapacity, 0, 0)
+	d.requireMaxAttemptCount(kindDownload, 0)
 	d.setClockOffset(2 * day)
 	d.requireDeferredRound(api.DeferralCapacity, 1, 0)
+}
+
+// checkTaskReplacedInDeferral requires that the task that a deferral has stored does not outlast a refusal or a failure.
+func checkTaskReplacedInDeferral(t *testing.T, d *device) {
+	admin := d.createOwnTask()
+	d.injectFaults(kindAsk, deferRequest(api.DeferralCapacity, "Retry-After", "600"))
+	d.requireDeferredRound(api.DeferralCapacity, 1, 1)
+	d.killDriver()
+	require.NoError(t, admin.DeleteTask(t.Context(), d.taskName))
+	require.Value(admin.CreateTask(t.Context(),
+		require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {1, 2, 3}}}))))
+	d.requireError("check_in", string(api.CodeTaskMismatch))
+	d.killDriver()
+	_, magnitudeSum := d.checkIn()
+	require.True(t, magnitudeSum > 5.9 && magnitudeSum < 6.1, "the model's magnitudes add to %v, expected 6", magnitudeSum)
+}
+
+// checkRefusedPendingUpload requires that a round continues after the final refusal of an earlier round's update.
+func checkRefusedPendingUpload(_ *testing.T, d *device) {
+	d.createOwnTask()
+	d.injectFaults(kindUpload, sendProblem(api.CodeForbidden), sendProblem(api.CodeTicketExpired))
+	d.requireError("round", string(api.CodeForbidden))
+	d.requireReply("round", "round 2 0")
 }
 
 func checkEligibility(t *testing.T, d *device) {

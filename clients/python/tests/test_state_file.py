@@ -147,3 +147,10 @@ def test_commit_whose_sync_failed_is_synced_before_it_is_read(tmp_path, monkeypa
         monkeypatch.setattr(os, "fsync", lambda file: synced_inodes.append(os.fstat(file).st_ino))
         assert state.get_value("deployment.key") == "new"
         assert (tmp_path / "state.db-journal").stat().st_ino in synced_inodes
+
+
+def test_damaged_hint_reads_as_absent(tmp_path):
+    state = State(tmp_path / "state")
+    state.set_values({"ask_after": 5})
+    state._database.execute("UPDATE state SET value = 7")
+    assert state.get_value("ask_after", 0) == 0

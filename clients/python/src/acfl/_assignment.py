@@ -25,7 +25,7 @@ class Assignment(Model):
     """The reply to a check-in. parameters is the served model; see apply_device_rule.
 
     Attributes:
-        entry: The cluster's name of the served model, or "" if it gave none.
+        entry: The cluster's name of the served model.
         ticket: None if the check-in had no signature, or the client is not eligible.
         deferral: The reason for which the client should not train now, or None.
         next_upload_seconds: With a deferral, the time until the client's next round.
@@ -46,7 +46,6 @@ class Assignment(Model):
     _evaluation_request: EvaluationRequest | None = field(repr=False)
     _head_path: str | None = field(repr=False)
     _head_entry: str = field(repr=False)
-    _is_incumbent_withdrawn: bool = field(repr=False)
     _is_deciding: bool = field(repr=False)
     _metrics_ticket: str = field(repr=False)
     served_loss: float | None = None

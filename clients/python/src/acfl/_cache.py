@@ -2,8 +2,10 @@
 
 import io
 import logging
+from contextlib import suppress
 from itertools import count
 
+from acfl._errors import AcflError
 from acfl._state import ChecksumError, State
 
 _logger = logging.getLogger("acfl")
@@ -41,7 +43,8 @@ class Cache:
                 buffer.write(part)
         except ChecksumError:
             _logger.warning("discarding the cached body %r, whose checksum does not match", name)
-            self._state.set_values({}, deleted_namespaces=[name])
+            with suppress(AcflError):
+                self._state.write_deletions([name])
             return None
         return buffer.getvalue()
 

@@ -28,14 +28,13 @@ from acfl._pacing import Answer, Schedule, build_attribute_header, format_client
 from acfl._parameters import copy_parameters
 from acfl._safetensors import decode_tensors, encode_tensors
 from acfl._signature import Reference, Signature
-from acfl._state import State
+from acfl._state import HINT_KEYS, State
 
 _Self = TypeVar("_Self", bound="Client")
 _ModelType = TypeVar("_ModelType", bound="Model")
 _logger = logging.getLogger("acfl")
 
-_HINT_KEYS = ("ask_after", "refreshed_at", "initial_loss")
-_TASK_KEYS = (*OUTBOX_KEYS, *_HINT_KEYS, "min_version", "received", "local_tensors")
+_TASK_KEYS = (*OUTBOX_KEYS, *HINT_KEYS, "min_version", "received", "local_tensors")
 # The number of check-ins of one call that accept a training URL.
 _MAX_OFFER_COUNT = 2
 _MAX_ENTRY_BYTES = 64
@@ -87,27 +86,27 @@ class Client:
         self._headers = build_attribute_header(attributes)
         if locale:
             self._headers["Acfl-Locale"] = quote(locale)
-        task = cluster.get_task()
-        self._upload_encoding = upload_encoding or task.select_default_encoding()
         self._invitation = ""
         self._use_model_urls = use_model_urls
         self._last_model: Model | None = None
         # Large pages halve the time to store a large model, but enlarge every small write.
-        self._state = State(
-            state_file, 16384 if task.select_default_encoding() == "packed" else 4096
-        )
+        is_new = state_file is None or not os.path.exists(state_file)
+        is_large = is_new and cluster.get_task().select_default_encoding() == "packed"
+        self._state = State(state_file, 16384 if is_large else 4096)
         self._outbox = Outbox(self._state, cluster.connection, self._path)
-        self._schedule = Schedule(self._state, clock)
+        self._schedule = Schedule(self._state, clock, cluster._encode_task)
+        try:
+            task = cluster._select_task(self._schedule.get_deferred_task())
+            self._claim_state(client_id, task.task_id)
+        except BaseException:
+            self.close()
+            raise
+        self._upload_encoding = upload_encoding or task.select_default_encoding()
         self._cache = Cache(self._state, task.task_id)
         self._download_cache = None if state_file is None else self._cache
         self._model_reader = ModelReader(
             cluster, self._download_cache, download_encoding or task.select_default_encoding()
         )
-        try:
-            self._claim_state(client_id, task.task_id)
-        except BaseException:
-            self.close()
-            raise
 
     def __enter__(self: _Self) -> _Self:
         return self
@@ -322,6 +321,8 @@ class Client:
 
     def _record_refusal(self, refusal: RefusedError) -> Answer | None:
         """Return the deferral that refusal stands for, if any, after storing its delay."""
+        if refusal.code == "task_mismatch":
+            self._schedule.delete_deferred_task()
         if deferral := Answer.from_refusal(refusal):
             self._schedule.suspend_requests(deferral.next_upload_seconds)
         return deferral
@@ -340,7 +341,13 @@ class Client:
 
     def _save_deployment(self, deployment: Deployment) -> None:
         task = self.cluster.get_task()
-        write_deployment(self._cache, task, self._get_frozen_tensors(), deployment)
+        frozen = self._get_frozen_tensors()
+        is_frozen_cached = (
+            self._download_cache is None or self._cache.get_fingerprint("frozen") is not None
+        )
+        if not is_frozen_cached and task.list_frozen_names() - task.list_external_names():
+            raise AcflError("state_file has no space for the task's frozen tensors")
+        write_deployment(self._cache, task, frozen, deployment)
 
     def _delete_withdrawn_model(self) -> None:
         self._schedule.require_refresh()
@@ -407,6 +414,8 @@ class Client:
         self, signature: Signature | None, is_deciding: bool, reply: httpx.Response
     ) -> Assignment:
         model, answer = self._parse_model(reply), Answer.from_reply(reply)
+        # A node of release 0.3 names no entry, and a rollback after its upgrade must find one.
+        default_entry = f"{model.group}.{model.version:016x}.00000000"
         base, training_path = model.parameters, None
         if paths := parse_model_paths(reply, "Acfl-Training-Url", 1):
             try:
@@ -422,7 +431,7 @@ class Client:
                 raise _TrainingModelExpiredError from refusal
         return Assignment(
             **vars(model),
-            entry=parse_token(reply, "Acfl-Entry", _MAX_ENTRY_BYTES),
+            entry=parse_token(reply, "Acfl-Entry", _MAX_ENTRY_BYTES) or default_entry,
             ticket=reply.headers.get("Acfl-Ticket") or None,
             signature=signature,
             last_sequence=int(reply.headers["Acfl-Last-Sequence"]),
@@ -435,7 +444,6 @@ class Client:
             _evaluation_request=EvaluationRequest.from_reply(reply),
             _head_path=next(iter(parse_model_paths(reply, "Acfl-Head-Url", 1)), None),
             _head_entry=parse_token(reply, "Acfl-Head-Entry", _MAX_ENTRY_BYTES),
-            _is_incumbent_withdrawn=reply.headers.get("Acfl-Withdrawn") == "1",
             _is_deciding=is_deciding,
             _metrics_ticket=answer._metrics_ticket,
         )
@@ -449,6 +457,9 @@ class Client:
                 f"model version {version} is older than version {min_version}, which this client "
                 "has received; delete state_file if the cluster was created anew"
             )
+        # A download can fail, and a later check-in of the call need not repeat the withdrawal.
+        if reply.headers.get("Acfl-Withdrawn") == "1" and "Acfl-Incumbent" in reply.request.headers:
+            self._delete_withdrawn_model()
         if self._last_model is not None and self._last_model.etag == reply.headers["ETag"]:
             if reply.status_code == httpx.codes.NO_CONTENT:
                 # Reading to the end keeps the connection reusable.

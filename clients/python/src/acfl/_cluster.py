@@ -59,6 +59,10 @@ class Cluster:
             endpoints, token, ca_file, request_timeout, retry_timeout, prefix
         )
         self._task: Task | None = None
+        # The JSON that _task was parsed from.
+        self._task_document: Any = None
+        # Set while _task is from a state file, and no node has confirmed it.
+        self._is_task_stored = False
         self.shared_bodies = SharedBodies(
             self.connection, self.get_task, self._verify_reply_task, external_tensors
         )
@@ -135,6 +139,21 @@ class Cluster:
             is_task_path=False,
         )
 
+    def _encode_task(self) -> str:
+        return json.dumps({"urls": self.connection.task_urls, "task": self._task_document})
+
+    def _select_task(self, stored_text: str | None) -> Task:
+        """Return the task of a new Client. stored_text, of _encode_task, saves the request."""
+        stored = json.loads(stored_text) if stored_text else {}
+        document = stored["task"] if stored.get("urls") == self.connection.task_urls else None
+        if document and self._task is None:
+            self._task, self._task_document = Task.from_json(document), document
+            self._is_task_stored = True
+        elif self._is_task_stored and document != self._task_document:
+            # Another client's outdated task would make this one discard its state.
+            self._task = self._download_task()
+        return self.get_task()
+
     def _refresh_task(self) -> Task:
         """Download the task, with one attempt for each endpoint."""
         self._task = self._download_task(self.connection.endpoint_count)
@@ -142,15 +161,16 @@ class Cluster:
 
     def _download_task(self, max_attempt_count: int | None = None) -> Task:
         """Raise task_mismatch if another task has replaced the one in memory."""
-        task = self.connection.send_request(
+        task, document = self.connection.send_request(
             "GET",
             "/v1/task",
-            lambda reply: Task.from_json(reply.json()),
+            lambda reply: (Task.from_json(document := reply.json()), document),
             max_attempt_count=max_attempt_count,
         )
         if self._task is not None and task.task_id != self._task.task_id:
             detail = f"the cluster's task is now {task.task_id}; create a new Cluster and Client"
             raise RefusedError(409, "task_mismatch", detail)
+        self._task_document, self._is_task_stored = document, False
         return task
 
     def _verify_reply_task(self, reply: httpx.Response) -> None:

@@ -3,6 +3,7 @@
 import logging
 import os
 import random
+import re
 import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -55,6 +56,7 @@ class Connection:
         random.SystemRandom().shuffle(self._endpoints)
         self.endpoint_count = len(endpoints)
         self._task_prefix = task_prefix
+        self.task_urls = sorted(endpoint.url + task_prefix for endpoint in self._endpoints)
         self._convert_error_reply = convert_static_reply if is_static_host else convert_error_reply
         self._endpoint_index = 0
         self._token = token
@@ -99,7 +101,8 @@ class Connection:
             attempt_count += 1
             endpoint_index = self._endpoint_index
             endpoint = self._endpoints[endpoint_index]
-            url = endpoint.url + (self._task_prefix if is_task_path else "") + path
+            base_url = endpoint.url + (self._task_prefix if is_task_path else "")
+            url = base_url + path
             offset = upload.offset if upload else 0
             request = self._build_request(
                 method, url, headers or {}, body or b"", offset, connect_timeout, read_timeout
@@ -109,7 +112,7 @@ class Connection:
             try:
                 with (
                     endpoint.acquire_connection() as connection,
-                    closing(_send_with_redirects(connection, request)) as reply,
+                    closing(_send_with_redirects(connection, request, base_url)) as reply,
                 ):
                     if (content := _read_error_body(request, reply)) is not None:
                         if upload and upload.lower_offset(reply, content):
@@ -213,7 +216,9 @@ def read_chunks(reply: httpx.Response, max_bytes: int) -> Iterator[bytes]:
         yield chunk
 
 
-def _send_with_redirects(connection: httpx.Client, request: httpx.Request) -> httpx.Response:
+def _send_with_redirects(
+    connection: httpx.Client, request: httpx.Request, base_url: str
+) -> httpx.Response:
     """Follow the redirects of a GET. follow_redirects would read their bodies without a limit."""
     for _ in range(_MAX_REDIRECT_COUNT + 1):
         reply = connection.send(request, stream=True)
@@ -221,6 +226,11 @@ def _send_with_redirects(connection: httpx.Client, request: httpx.Request) -> ht
             return reply
         reply.close()
         request = reply.next_request
+        # A node does not know a gateway's path prefix.
+        match = re.fullmatch("(?:/tasks/[^/]+)?(/v1/.*)", reply.headers["Location"])
+        if match and not str(request.url).startswith(base_url + "/v1/"):
+            resolved = httpx.URL(base_url + match[1])
+            request.url = resolved if resolved.netloc == request.url.netloc else request.url
     raise ValueError(f"more than {_MAX_REDIRECT_COUNT} redirects")
 
 

@@ -58,7 +58,10 @@ class Answer:
 class Schedule:
     """The stored times ask_after and refreshed_at, in whole seconds of clock."""
 
-    def __init__(self, state: State, clock: Callable[[], float]) -> None:
+    def __init__(
+        self, state: State, clock: Callable[[], float], encode_task: Callable[[], str]
+    ) -> None:
+        self._encode_task = encode_task
         self._state = state
         self._clock = clock
 
@@ -70,7 +73,16 @@ class Schedule:
 
     def suspend_requests(self, seconds: float) -> None:
         ask_after = int(self._clock() + min(seconds, _REFRESH_INTERVAL_SECONDS))
-        self._state.update_values({"ask_after": ask_after})
+        self._state.update_values({"ask_after": ask_after, "deferred_task": self._encode_task()})
+
+    def get_deferred_task(self) -> str | None:
+        """Return the task of the deferral, while that lasts."""
+        return self._state.get_value("deferred_task") if self.get_suspension() else None
+
+    def delete_deferred_task(self) -> None:
+        """Make the next Cluster download the task."""
+        if self._state.get_value("deferred_task"):
+            self._state.update_values({"deferred_task": ""})
 
     def require_refresh(self) -> None:
         """The next write stores that a deferred round must refresh the model."""

@@ -90,17 +90,19 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
             device. Their values stay in the client's state file and replace the served ones.
     """
     task, bodies = client.cluster.get_task(), client.cluster.shared_bodies
-    bodies.verify_external_tensors(
-        lambda names: {
-            **learner.export_external_tensors(names),
-            **learner._recall_external_tensors(task),
-        }
-    )
     report = Report()
     try:
+        bodies.verify_external_tensors(
+            lambda names: {
+                **learner.export_external_tensors(names),
+                **learner._recall_external_tensors(task),
+            }
+        )
         with learner.preserve_model():
             result = _Round(client, learner, local_tensors, report).run_steps()
     except Exception as error:
+        # An updated application can need the task that has replaced the stored one.
+        client._schedule.delete_deferred_task()
         report.send_outcome(client, error)
         raise
     finally:

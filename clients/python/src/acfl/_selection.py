@@ -62,8 +62,6 @@ class Selection:
         self._all_data_losses = all_data_losses
         self._candidates: dict[ModelSource, Deployment] = {}
         self.losses: dict[ModelSource, float | None] = {}
-        if assignment._is_incumbent_withdrawn:
-            client._delete_withdrawn_model()
         incumbent = read_incumbent(client, adapt)
         self.initial = Deployment(
             "initial", INITIAL_ENTRY, client._get_shared_reference().parameters

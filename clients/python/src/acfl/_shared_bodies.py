@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, TypeVar, cast
 
 import httpx
@@ -122,5 +123,7 @@ class SharedBodies:
             )
         body, decoded = self._entries[name]
         if cache is not None and cache.get_fingerprint(name) is None:
-            cache.save_body(name, body)
+            # The next process downloads what the cache lacks.
+            with suppress(AcflError):
+                cache.save_body(name, body)
         return cast(_Result, decoded)

@@ -8,6 +8,7 @@ a CRC-32 of the key and the value, since SQLite has no checksums. Version 1 lack
     min_version           the highest model version that this client has received
     received              the last Acfl-Received token
     ask_after             the Unix time before which the client sends no request
+    deferred_task         JSON of the task's URLs and of the reply to GET /v1/task, for that time
     refreshed_at          the Unix time of the device rule's last decision
     initial_loss          the initial model's loss on the data of the last signature
     outbox.sequence, outbox.ticket, outbox.example_count, outbox.body
@@ -48,6 +49,8 @@ _MIN_RESERVE_PAGE_COUNT = 32
 _VALUE_BYTES_PER_JOURNAL_BYTE = 500
 # The model of a Client, and that of select_model.
 _MODEL_KEYS = ("deployment.key", "incumbent.key")
+# The loss of these rows costs at most a request or a signature.
+HINT_KEYS = ("ask_after", "deferred_task", "refreshed_at", "initial_loss")
 _REPAIR_ADVICE = "delete it to continue without its pending update and local tensors"
 
 _logger = logging.getLogger("acfl")
@@ -132,7 +135,7 @@ class State:
         self._database.close()
 
     def get_value(self, key: str, default: Any = None) -> Any:
-        """Return the value of key. A damaged value raises ChecksumError."""
+        """Return the value of key. A damaged value raises ChecksumError, unless it is a hint."""
         self._sync_visible_commit()
         if key in self._pending_values:
             return default if self._pending_values[key] is None else self._pending_values[key]
@@ -142,6 +145,8 @@ class State:
         except sqlite3.Error as error:
             raise AcflError(f"cannot read state_file {self._path}: {error}") from error
         if row is not None and row[1] != _compute_checksum(key, row[0]):
+            if key in HINT_KEYS:
+                return default
             raise ChecksumError(f"{key} in state_file {self._path} is corrupt; {_REPAIR_ADVICE}")
         return default if row is None else row[0]
 

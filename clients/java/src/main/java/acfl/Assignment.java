@@ -1,6 +1,7 @@
 package acfl;
 
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 
@@ -20,11 +21,17 @@ public final class Assignment {
       boolean isIncumbentWithdrawn,
       boolean skipsLocal) {
     static Headers parseReply(Exchange reply) throws InvalidDataException {
+      Answer answer = Answer.parseReply(reply);
+      long version = reply.parseIntegerHeader("Acfl-Version");
       String entry = reply.getOpaqueHeader("Acfl-Entry", 64);
+      if (entry.isEmpty()) {
+        // A node of release 0.3 names no entry, and a rollback after its upgrade must reach the model.
+        entry = String.format(Locale.ROOT, "%d.%016x.00000000", answer.group(), version);
+      }
       String headEntry = reply.getOpaqueHeader("Acfl-Head-Entry", 64);
       return new Headers(
-          Answer.parseReply(reply),
-          reply.parseIntegerHeader("Acfl-Version"),
+          answer,
+          version,
           reply.getHeader("Acfl-Ticket"),
           reply.parseIntegerHeader("Acfl-Last-Sequence"),
           reply.parseIntegerHeader("Acfl-Settings-Version"),

@@ -149,7 +149,7 @@ final class CheckIn {
               + " delete %s if the cluster was created anew",
           headers.version(), floor.version(), floorStore.getPath());
     }
-    // This precedes the downloads, which fail on a full disk.
+    // This precedes the downloads, which can fail.
     if (headers.isIncumbentWithdrawn() && commonHeaders.containsKey("Acfl-Incumbent")) {
       deployments.deleteDeployment();
     }
@@ -185,7 +185,7 @@ final class CheckIn {
     }
     try (var download = decoder.createDownload(modelFile, etag)) {
       Model model = downloadModel(reply, download);
-      download.commitFile();
+      download.tryCommitFile();
       return model;
     }
   }

@@ -280,6 +280,10 @@ public final class Client implements Closeable {
     return versionFloor.loadValue(getTask().id()).version();
   }
 
+  boolean isTaskStored() {
+    return taskCache.isStored();
+  }
+
   boolean refreshTask() throws IOException {
     return runExclusively(taskCache::refreshTask);
   }

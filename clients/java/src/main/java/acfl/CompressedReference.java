@@ -14,7 +14,7 @@ final class CompressedReference {
   private CompressedReference() {}
 
   /** Writes the compact form of a compressed reference, and another form unchanged. */
-  static void expandBody(Task task, ByteBuffer body, StoredFile.Writer writer) throws IOException {
+  static void expandBody(Task task, ByteBuffer body, BodyWriter writer) throws IOException {
     TensorFile file = TensorFile.parseBody(body);
     if (!file.header().hasField(SEED_TENSOR)) {
       writer.startBody();

@@ -75,13 +75,16 @@ final class Decision {
    * Stores the selected model. If that fails it selects the incumbent or the initial model, because
    * the next round could not compare with a model that a restart loses.
    */
-  void saveSelection(DeploymentStore store, Task task) {
+  void saveSelection(DeploymentStore store, Task task, boolean isTaskStored) {
     try {
       Candidate selected = candidates.get(getSource());
       boolean isStored =
           selected.equals(candidates.get(ModelSource.INCUMBENT))
               && selection.excess() == incumbentExcess;
       if (getSource() != ModelSource.INCUMBENT && !isStored) {
+        if (!isTaskStored) {
+          throw new LocalException(new IOException("the task's files could not be stored"));
+        }
         store.saveDeployment(task, new Deployment(getModel(), selected.entry, selection.excess()));
       }
     } catch (LocalException error) {

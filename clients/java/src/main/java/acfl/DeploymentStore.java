@@ -11,9 +11,13 @@ record DeploymentStore(StateDirectory directory) {
   /** entry is empty if the model is of no registry entry. */
   record Deployment(Model model, String entry, double excess) {}
 
+  boolean hasDeployment(Task task) {
+    return getFile().hasKey(task.id());
+  }
+
   /** Returns null for the initial model. */
   Deployment loadDeployment(Task task) throws IOException {
-    StoredFile.Content content = getFile().hasKey(task.id()) ? getFile().readCachedContent() : null;
+    StoredFile.Content content = hasDeployment(task) ? getFile().readCachedContent() : null;
     directory.syncVisibleEntries();
     if (content == null) {
       return null;

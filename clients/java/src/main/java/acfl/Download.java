@@ -18,14 +18,14 @@ final class Download implements AutoCloseable {
     void verifyReply(Exchange reply) throws IOException;
   }
 
-  private final StoredFile.Writer writer;
+  private final CacheWriter writer;
   private final long maxBodyBytes;
   // The headers that request the missing bytes. Empty if the next attempt starts from the first.
   private final Map<String, String> rangeHeaders = new HashMap<>();
 
   Download(StoredFile file, String key, long maxBodyBytes) {
     this.maxBodyBytes = maxBodyBytes;
-    writer = new StoredFile.Writer(file.path(), key);
+    writer = new CacheWriter(file, key);
   }
 
   /** Appends a range, or replaces the body by any other reply. */
@@ -87,7 +87,7 @@ final class Download implements AutoCloseable {
 
   <T> T decodeBody(Decoder<T> decoder) throws IOException {
     try {
-      return decoder.decodeBody(writer.mapBody());
+      return decoder.decodeBody(writer.getBody());
     } catch (IOException failure) {
       // An invalid body is not progress.
       writer.startBody();
@@ -103,6 +103,11 @@ final class Download implements AutoCloseable {
   /** Replaces the StoredFile. Without this call, close discards the body. */
   void commitFile() {
     writer.commitFile();
+  }
+
+  /** Is commitFile for a cache, whose failure fails no call. */
+  void tryCommitFile() {
+    writer.tryCommitFile();
   }
 
   @Override

@@ -85,10 +85,10 @@ final class Endpoint {
         && selector.select(uri).stream().anyMatch(proxy -> proxy.type() != Proxy.Type.DIRECT);
   }
 
-  /** Returns the location of a redirect relative to the base URL, if it starts with its path. */
+  /** Returns the location of a redirect relative to the base URL. A node does not know a gateway's path prefix. */
   String removeBasePath(String location) {
     String basePath = URI.create(baseUrl).getRawPath();
-    return location.startsWith(basePath + "/") ? location.substring(basePath.length()) : location;
+    return location.startsWith(basePath + "/v1/") ? location.substring(basePath.length()) : location.replaceFirst("^/tasks/[^/]+", "");
   }
 
   @Override

@@ -103,7 +103,7 @@ final class Model {
   }
 
   /** Writes an F32 safetensors body with the metadata of builder. */
-  void writeBody(TensorFileBuilder builder, StoredFile.Writer writer) {
+  void writeBody(TensorFileBuilder builder, BodyWriter writer) {
     long offset = 0;
     for (Map.Entry<String, Values> tensor : tensors.entrySet()) {
       long length = tensor.getValue().getLength();

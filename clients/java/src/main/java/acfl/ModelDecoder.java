@@ -85,8 +85,12 @@ record ModelDecoder(
           download.completeBody(
               sender, path, body -> parseOffsets(decompressModel(body), stored).validateValues());
     }
-    offsets.saveFile(file, name, new TensorFileBuilder());
-    return file.readContent();
+    try (var writer = new CacheWriter(file, name)) {
+      offsets.writeBody(new TensorFileBuilder(), writer);
+      var base = new StoredFile.Content(name, writer.getBody());
+      writer.tryCommitFile();
+      return base;
+    }
   }
 
   /** Returns the offset of each packed tensor of model. base may be null. */

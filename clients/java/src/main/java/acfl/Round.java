@@ -35,6 +35,10 @@ final class Round {
   RoundResult runSteps() throws IOException {
     try {
       Assignment assignment = checkInToCurrentTask();
+      // Any reply to the check-in can have withdrawn the model, also one whose download has failed.
+      if (!deployments.hasDeployment(client.getTask())) {
+        incumbent = null;
+      }
       return assignment == null ? keepDeployedModel() : useAssignment(assignment);
     } catch (IOException | RuntimeException | Error failure) {
       String step = Problem.isLocalFailure(failure) ? "storage" : learner.getStep();
@@ -149,9 +153,6 @@ final class Round {
     if (answer.deferral().isPresent()) {
       assignment.answer = answer;
     }
-    if (assignment.headers.isIncumbentWithdrawn()) {
-      incumbent = null;
-    }
     if (isEvaluator) {
       recordLoss(ModelSource.SERVED, learner.evaluateModel(assignment.model));
     }
@@ -162,7 +163,7 @@ final class Round {
       learner.setStep("upload");
       receipt = Optional.of(client.uploadBody(assignment, body));
     }
-    decision.saveSelection(deployments, assignment.getTask());
+    decision.saveSelection(deployments, assignment.getTask(), client.isTaskStored());
     schedule.recordRefresh();
     learner.deployModel(decision.getModel());
     return new RoundResult(

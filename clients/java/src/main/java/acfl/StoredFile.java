@@ -145,11 +145,12 @@ record StoredFile(Path path) {
   }
 
   /** Writes to a temporary file, whose name is fixed so that crashes do not accumulate copies. */
-  static final class Writer implements AutoCloseable {
+  static final class Writer implements BodyWriter, AutoCloseable {
     private final Path path;
     private final String key;
     private final Path temporaryPath;
     private final RandomAccessFile output;
+    private long bodyOffset;
     private long bodyLength;
 
     Writer(Path path, String key) {
@@ -163,21 +164,17 @@ record StoredFile(Path path) {
       return bodyLength;
     }
 
-    /** Discards any earlier body. */
-    void startBody() {
+    @Override
+    public void startBody() {
       discardContent();
       try {
         output.writeInt(FORMAT_VERSION);
         output.writeUTF(key);
+        bodyOffset = output.getFilePointer();
         bodyLength = 0;
       } catch (IOException error) {
         throw new LocalException(error);
       }
-    }
-
-    void startBody(byte[] firstBytes) {
-      startBody();
-      appendBytes(firstBytes, firstBytes.length);
     }
 
     /** Frees the disk space, which a mapping would retain after close, and invalidates mappings. */
@@ -189,8 +186,9 @@ record StoredFile(Path path) {
       }
     }
 
-    /** Appends zeros, and returns them for writing. A full disk fails here, not in the mapping. */
-    ByteBuffer appendZeros(long length) {
+    /** A full disk fails here, not in the mapping. */
+    @Override
+    public ByteBuffer appendZeros(long length) {
       byte[] zeros = new byte[Bytes.CHUNK_LENGTH];
       for (long offset = 0; offset < length; offset += zeros.length) {
         appendBytes(zeros, (int) Math.min(zeros.length, length - offset));
@@ -202,7 +200,8 @@ record StoredFile(Path path) {
                   .map(FileChannel.MapMode.READ_WRITE, output.length() - length, length));
     }
 
-    void appendBytes(byte[] chunk, int length) {
+    @Override
+    public void appendBytes(byte[] chunk, int length) {
       try {
         output.write(chunk, 0, length);
         bodyLength += length;
@@ -213,8 +212,7 @@ record StoredFile(Path path) {
 
     /** The result is valid until the next call of startBody. */
     ByteBuffer mapBody() throws InvalidDataException {
-      ByteBuffer bytes = mapFile(temporaryPath);
-      return Bytes.sliceBuffer(bytes, bytes.limit() - bodyLength, bytes.limit());
+      return Bytes.sliceBuffer(mapFile(temporaryPath), bodyOffset, bodyOffset + bodyLength);
     }
 
     void commitFile() {

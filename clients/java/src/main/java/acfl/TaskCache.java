@@ -32,7 +32,8 @@ final class TaskCache {
   // Both are null, or both are set.
   private Task task;
   private Reference reference;
-  // False if reference is from files of release 0.3.0 or older, which can hold another task's body.
+  // False if reference is from files of release 0.3.0 or older, which can hold another task's body,
+  // or if a file could not be written.
   private boolean isVerified;
 
   TaskCache(StateDirectory directory, Sender sender, Options options) {
@@ -79,7 +80,12 @@ final class TaskCache {
     return downloadBody(sender, GRAPH_FILE, digest, TASK_PATH + "/graph", reply -> verifyReplyTask(task, reply), decoder);
   }
 
-  /** Replaces an unverified reference. A signature from a wrong one is refused. */
+  /** Reports whether a restart finds the task, without which it cannot load a deployed model offline. */
+  boolean isStored() {
+    return isVerified;
+  }
+
+  /** Replaces an unverified or unstored reference. A signature from a wrong one is refused. */
   void verifyReference() throws IOException {
     Reference cached = getReference();
     if (!isVerified) {
@@ -195,14 +201,17 @@ final class TaskCache {
       reference = decoder.decodeBody(downloadReference(source));
     }
     task = source;
-    isVerified = !isUnverified(REFERENCE_FILE, source) && !isUnverified(FROZEN_FILE, source);
+    isVerified =
+        directory.getFile(TASK_FILE).hasKey(taskPath)
+            && directory.getFile(REFERENCE_FILE).hasKey(formatCacheKey(source))
+            && (!FrozenTensors.requiresDownload(source) || directory.getFile(FROZEN_FILE).hasKey(formatCacheKey(source)));
   }
 
   /** Stores the expanded reference once it is validated, and returns the mapped body. */
   private ByteBuffer downloadReference(Task source) throws IOException {
     StoredFile file = directory.getFile(REFERENCE_FILE);
     file.deleteFile();
-    try (var writer = new StoredFile.Writer(file.path(), formatCacheKey(source));
+    try (var writer = new CacheWriter(file, formatCacheKey(source));
         var download =
             new Download(directory.getFile("candidate"), "", StoredFile.MAX_BODY_BYTES)) {
       download.completeBody(
@@ -211,13 +220,14 @@ final class TaskCache {
           reply -> verifyReplyTask(source, reply),
           body -> {
             CompressedReference.expandBody(source, body, writer);
-            new Reference(source, writer.mapBody(), Collections.emptyMap()).validateValues();
+            new Reference(source, writer.getBody(), Collections.emptyMap()).validateValues();
             return null;
           });
       download.discardBody();
-      writer.commitFile();
+      ByteBuffer body = writer.getBody();
+      writer.tryCommitFile();
+      return body;
     }
-    return file.readContent().body();
   }
 
   /** Decodes the stored body with this key. A cache miss throws InvalidDataException. */
@@ -241,7 +251,7 @@ final class TaskCache {
       throws IOException {
     try (var download = new Download(directory.getFile(fileName), key, StoredFile.MAX_BODY_BYTES)) {
       T result = download.completeBody(bodySender, path, verifier, decoder);
-      download.commitFile();
+      download.tryCommitFile();
       return result;
     }
   }

@@ -7,7 +7,6 @@ import static org.junit.Assert.assertThrows;
 import static org.junit.Assert.assertTrue;
 
 import acfl.RoundResult.ModelSource;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -196,13 +195,15 @@ public final class ClientTest {
     for (String name : List.of("frozen.acfl", "reference.acfl")) {
       Path path = getStateDirectory().resolve(name);
       new StoredFile(path).writeContent("unverified", new byte[1]);
-      // A directory at the temporary path fails the download.
+      // A directory at the temporary path fails the write.
       Path temporaryPath = Files.createDirectory(path.resolveSibling(name + ".tmp"));
       try (Client client = openClient(NODE_URL)) {
-        assertFails(IOException.class, name + ".tmp", client::getReference);
-        assertFalse(name, Files.exists(path));
-        Files.delete(temporaryPath);
         client.getReference();
+        assertFalse(name, Files.exists(path));
+        // A restart could not load a deployed model without that file.
+        assertEquals(RoundResult.ModelSource.INITIAL, client.runRound(new Bf16Learner()).bestSource());
+        Files.delete(temporaryPath);
+        client.checkIn(null);
         assertTrue(name, Files.exists(path));
       }
     }
@@ -704,14 +705,14 @@ public final class ClientTest {
   }
 
   @Test
-  public void storageFailureIsReportedAndNotRetried() throws IOException {
+  public void corruptOutboxIsReportedAndUnwritableCacheIsNot() throws IOException {
     leaveUpdateInOutbox();
     corruptStateFile("outbox.acfl");
     corruptStateFile("model.acfl");
     Files.createDirectory(getStateDirectory().resolve("model.acfl.tmp"));
     try (Client client = openClient(NODE_URL)) {
       assertFails(IOException.class, "outbox.acfl is corrupt", client::resumeUpload);
-      assertFails(FileNotFoundException.class, "model.acfl", () -> client.checkIn(null));
+      assertFalse(client.checkIn(null).copyParameters().isEmpty());
     }
   }
 }
