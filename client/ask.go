@@ -31,7 +31,7 @@ type Answer struct {
 // invitation. While the cluster has asked for no requests, Ask returns a deferral without sending one.
 //
 // evaluate is as Trainer.Evaluate. Ask calls it only if a trial requests the report of a deferred client.
-// It first resends a pending upload, as Resume does, and fails if that fails.
+// It first resends a pending upload, as Resume does. If that stays pending, it returns a deferral or the upload's error.
 func (c *Client) Ask(ctx context.Context, evaluate EvaluateFunc) (Answer, error) {
 	return c.askToTrain(ctx, c.cluster.newLossCache(evaluate))
 }
@@ -47,10 +47,23 @@ func (c *Client) askToTrain(ctx context.Context, heldOut *lossCache) (Answer, er
 	if seconds := c.state.AskAfter - c.options.Now().Unix(); seconds > 0 && seconds <= api.RefreshIntervalSeconds {
 		return Answer{Deferral: api.DeferralCapacity, NextUploadDelay: time.Duration(seconds) * time.Second}, nil
 	}
-	r, err := c.prepareCheckIn(ctx, true)
-	if err != nil {
-		return Answer{}, err
+	resendErr := c.resendPending(ctx)
+	// An update that cannot be sent must not keep a withdrawal or a deferral from the device.
+	answer, err := c.sendAsk(ctx, heldOut)
+	if c.state.Pending == nil {
+		return answer, err
 	}
+	if answer.Deferral == "" {
+		return Answer{}, resendErr
+	}
+	answer.IsRefreshRequired = false
+	return answer, nil
+}
+
+// sendAsk makes one attempt for each endpoint if an upload is pending. The caller holds c.mutex.
+func (c *Client) sendAsk(ctx context.Context, heldOut *lossCache) (_ Answer, err error) {
+	r := c.buildCheckIn(true)
+	r.isSinglePass = c.state.Pending != nil
 	r.header.Set(api.HeaderAsk, api.HeaderTrue)
 	r.header.Set(api.HeaderDecide, api.HeaderTrue)
 	if heldOut.evaluate != nil {

@@ -23,8 +23,6 @@ import (
 // maxOfferCount is the number of check-ins of one call that can receive a training URL.
 const maxOfferCount = 2
 
-var errPreviousUpload = errors.New("resume the previous upload")
-
 // trainingModelExpiredError reports that the URL of the training model expired during the download of served.
 type trainingModelExpiredError struct {
 	error
@@ -167,13 +165,18 @@ func (c *Client) CheckIn(ctx context.Context, signature []float32) (*Assignment,
 	return assignment, err
 }
 
-// prepareCheckIn resends a pending upload, and returns a check-in without a body. The caller holds c.mutex.
-func (c *Client) prepareCheckIn(ctx context.Context, isDeciding bool) (request, error) {
+// resendPending does nothing if the outbox is empty. The caller holds c.mutex.
+func (c *Client) resendPending(ctx context.Context) error {
 	if c.state.Pending != nil {
 		if _, err := c.sendPending(ctx, true); err != nil {
-			return request{}, fmt.Errorf("%w: %w", errPreviousUpload, err)
+			return fmt.Errorf("resume the previous upload: %w", err)
 		}
 	}
+	return nil
+}
+
+// buildCheckIn returns a check-in without a body. The caller holds c.mutex.
+func (c *Client) buildCheckIn(isDeciding bool) request {
 	r := c.newRequest(http.MethodPost, c.path+"/checkins")
 	maps.Copy(r.header, c.attributeHeader)
 	r.header.Set(api.HeaderTask, c.state.TaskID)
@@ -186,15 +189,15 @@ func (c *Client) prepareCheckIn(ctx context.Context, isDeciding bool) (request, 
 	if c.options.Locale != "" {
 		r.header.Set(api.HeaderLocale, url.PathEscape(c.options.Locale))
 	}
-	return r, nil
+	return r
 }
 
 // checkIn also returns the reply's headers. The caller holds c.mutex.
 func (c *Client) checkIn(ctx context.Context, signature []float32, mode checkInMode) (*Assignment, http.Header, error) {
-	r, err := c.prepareCheckIn(ctx, mode.isDeciding)
-	if err != nil {
+	if err := c.resendPending(ctx); err != nil {
 		return nil, nil, err
 	}
+	r := c.buildCheckIn(mode.isDeciding)
 	if len(signature) > 0 {
 		var builder tensor.Builder
 		if err := c.cluster.addSignature(&builder, signature); err != nil {

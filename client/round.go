@@ -64,12 +64,7 @@ func (c *Client) RunRound(ctx context.Context, trainer Trainer) (*Round, error) 
 	r := roundRunner{Client: c, trainer: trainer}
 	r.all, r.heldOut = c.cluster.newLossCaches(trainer.ComputeLoss, trainer.Evaluate)
 	var err error
-	r.answer, err = c.askToTrain(ctx, r.heldOut)
-	if errors.Is(err, errPreviousUpload) && !errors.Is(err, ErrUploadPending) {
-		// The final refusal of an earlier round's update has emptied the outbox.
-		r.answer, err = c.askToTrain(ctx, r.heldOut)
-	}
-	if err != nil {
+	if r.answer, err = c.askToTrain(ctx, r.heldOut); err != nil {
 		return nil, err
 	}
 	if r.answer.Deferral != "" && !r.answer.IsRefreshRequired {

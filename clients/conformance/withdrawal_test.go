@@ -1,10 +1,13 @@
 package conformance
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -13,6 +16,7 @@ import (
 func init() {
 	suites["constant_model"].scenarios["offer_without_entry"] = checkOfferWithoutEntry
 	suites["constant_model"].scenarios["withdrawal_before_expiry"] = checkWithdrawalBeforeExpiredURL
+	suites["constant_model"].scenarios["withdrawal_with_pending_upload"] = checkWithdrawalWithPendingUpload
 }
 
 // checkOfferWithoutEntry requires that a model of a node of release 0.3 is stored under an entry that a rollback can withdraw.
@@ -48,4 +52,32 @@ func checkWithdrawalBeforeExpiredURL(t *testing.T, d *device) {
 	g.requireDecision("served", 0, 0, 2)
 	require.True(t, withdrawalCount.Load() > 0, "no reply has withdrawn the model")
 	g.requireModelAfterRestart(0)
+}
+
+// checkWithdrawalWithPendingUpload requires that a withdrawal and a deferral reach a device whose upload keeps failing.
+func checkWithdrawalWithPendingUpload(t *testing.T, d *device) {
+	g := newRegistry(d)
+	for _, isDeferred := range []bool{false, true} {
+		d.killDriver()
+		g.offerModel("2")
+		g.requireDecision("served", 2, 0, 2)
+		d.injectPersistentFault(kindUpload, sendProblem(api.CodeForbidden))
+		d.requireError(fmt.Sprintf("decide %v 0", g.initialValue+2), string(api.CodeForbidden))
+		d.killDriver()
+		if isDeferred {
+			d.retryTimeout = time.Millisecond
+			d.injectPersistentFault(kindUpload, sendProblem(api.CodeRateLimited))
+			d.injectFaults(kindAsk, deferRequest(api.DeferralQuota, api.HeaderWithdrawn, api.HeaderTrue, "Retry-After", "600"))
+			d.requireReply("round", "round 0 600")
+		} else {
+			d.injectFaults(kindAsk, setReplyHeaders(api.HeaderWithdrawn, api.HeaderTrue))
+			d.requireError("round", string(api.CodeForbidden))
+		}
+		g.requireModelAfterRestart(0)
+	}
+	d.killDriver()
+	g.offerModel("2")
+	d.sendCommand(resume)
+	// readReply would count a receipt that no node has issued.
+	require.True(t, d.output.Scan() && strings.HasPrefix(d.output.Text(), "receipt"), "the outbox has lost the update")
 }

@@ -138,6 +138,11 @@ class Client:
         self._invitation = ""
         if suspension := self._schedule.get_suspension():
             return suspension
+        return self._send_ask(has_held_out_data)
+
+    def _send_ask(
+        self, has_held_out_data: Callable[[], bool], max_attempt_count: int | None = None
+    ) -> Answer:
         offers = dict.fromkeys(("Acfl-Ask", "Acfl-Decide", "Acfl-Evaluate"), "1")
         try:
             answer, reply = self.cluster.connection.send_request(
@@ -146,6 +151,7 @@ class Client:
                 _parse_answer,
                 {**self._get_check_in_headers(is_deciding=True), **offers},
                 is_streamed=True,
+                max_attempt_count=max_attempt_count,
             )
         except RefusedError as refusal:
             if deferral := self._record_refusal(refusal):

@@ -16,7 +16,7 @@ from acfl._client import Client
 from acfl._decision import ModelSource
 from acfl._deployment import INITIAL_ENTRY, Deployment
 from acfl._encoding import Parameters
-from acfl._errors import AcflError, RefusedError
+from acfl._errors import AcflError, RefusedError, UnavailableError
 from acfl._evaluation import LossCache
 from acfl._learner import Learner, adapt_model, evaluate_copy, train_copy, use_exact_models
 from acfl._local_tensors import LocalTensors
@@ -163,7 +163,12 @@ class _Round:
         client = self._client
         if suspension := client._schedule.get_suspension():
             return self._keep_deployment(suspension)
-        self._receipt = _resume_interrupted_upload(client)
+        try:
+            self._receipt = _resume_interrupted_upload(client)
+        except (RefusedError, UnavailableError):
+            if deferral := _ask_with_pending_upload(client):
+                return self._keep_deployment(deferral)
+            raise
         answer = client.ask_to_train(lambda: self._call_learner(self._has_held_out_data))
         if answer.deferral and not answer.is_refresh_required:
             return self._keep_deployment(answer)
@@ -472,3 +477,12 @@ def _resume_interrupted_upload(client: Client) -> Receipt | None:
             raise
         _logger.warning("the update of an interrupted round was refused: %s", refusal)
         return None
+
+
+def _ask_with_pending_upload(client: Client) -> Answer | None:
+    """Apply any withdrawal, and return any deferral. A failed upload must not withhold them."""
+    try:
+        answer = client._send_ask(lambda: False, client.cluster.connection.endpoint_count)
+    except (RefusedError, UnavailableError):
+        return None
+    return answer if answer.deferral else None

@@ -106,7 +106,7 @@ public final class Client implements Closeable {
           }
           resumeInterruptedUpload();
           try {
-            return sendAsk("").answer();
+            return sendAsk("", false).answer();
           } catch (RefusedException refusal) {
             return Optional.ofNullable(Answer.convertRefusal(refusal, 0))
                 .orElseThrow(() -> refusal);
@@ -259,12 +259,14 @@ public final class Client implements Closeable {
     }
   }
 
-  AskReply sendAsk(String incumbentEntry) throws IOException {
+  /** Makes one attempt for each endpoint if isSinglePass. */
+  AskReply sendAsk(String incumbentEntry, boolean isSinglePass) throws IOException {
     lastAsk = null;
     Map<String, String> headers = buildCheckInHeaders(incumbentEntry);
     Stream.of("Acfl-Ask", "Acfl-Decide", "Acfl-Evaluate").forEach(name -> headers.put(name, "1"));
     var request = new Request("POST", clientPath + "/checkins", headers, new byte[0]);
-    lastAsk = runCheckIn(() -> sender.sendRequest(request, AskReply::parseReply));
+    Sender askSender = isSinglePass ? sender.limitAttempts(sender.countEndpoints()) : sender;
+    lastAsk = runCheckIn(() -> askSender.sendRequest(request, AskReply::parseReply));
     if (lastAsk.retryAfterSeconds() > 0) {
       schedule.suspendRequests(lastAsk.retryAfterSeconds());
     }

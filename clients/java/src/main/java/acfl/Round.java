@@ -77,8 +77,15 @@ final class Round {
 
   private Assignment checkIn() throws IOException {
     answer = client.findSuspension();
-    if (answer == null && !receipt.isPresent()) {
-      receipt = client.resumeInterruptedUpload();
+    try {
+      if (answer == null && !receipt.isPresent()) {
+        receipt = client.resumeInterruptedUpload();
+      }
+    } catch (RefusedException | UnavailableException failure) {
+      answer = askWithPendingUpload();
+      if (answer == null) {
+        throw failure;
+      }
     }
     Reference reference = client.getReference();
     incumbent = deployments.loadDeployment(client.getTask());
@@ -87,7 +94,7 @@ final class Round {
       return null;
     }
     try {
-      AskReply reply = client.sendAsk(getIncumbentEntry());
+      AskReply reply = client.sendAsk(getIncumbentEntry(), false);
       answer = reply.answer();
       boolean needsModel = !reply.isDeferred() || isRefreshRequired(reply);
       // The round can end or fail before a check-in repeats the withdrawal.
@@ -114,6 +121,22 @@ final class Round {
         throw refusal;
       }
       metricsTicket = "";
+      return null;
+    }
+  }
+
+  /** Applies any withdrawal, and returns a deferral or null. A failed upload must not withhold them. */
+  private Answer askWithPendingUpload() throws IOException {
+    try {
+      incumbent = deployments.loadDeployment(client.getTask());
+      AskReply reply = client.sendAsk(getIncumbentEntry(), true);
+      if (reply.isIncumbentWithdrawn()) {
+        deployments.deleteDeployment();
+      }
+      return reply.isDeferred() ? reply.answer() : null;
+    } catch (RefusedException refusal) {
+      return Answer.convertRefusal(refusal, 0);
+    } catch (UnavailableException failure) {
       return null;
     }
   }
