@@ -181,7 +181,9 @@ func (s FileStore) loadModelFile() (*DeployedModel, error) {
 	return model, err
 }
 
-func appendChecksum(body []byte) []byte { return binary.LittleEndian.AppendUint64(body, xxh3.Hash(body)) }
+func appendChecksum(body []byte) []byte {
+	return binary.LittleEndian.AppendUint64(body, xxh3.Hash(body))
+}
 
 // cutChecksum returns content without its last bytes, and whether those are the little-endian XXH3 of the others.
 func cutChecksum(content []byte) (body []byte, isValid bool) {

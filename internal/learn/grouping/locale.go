@@ -34,7 +34,7 @@ func (p *Plan) recordLocales(seed *seedPlan, decay float64) {
 	}
 	for _, index := range seed.served {
 		if update := &p.updates[index]; update.Locale != "" {
-			state.addLocale(update.Locale, update.GetWeight(), update.Client.getLocaleMask(), uint64(update.Client.GetContributorID()))
+			state.addLocale(update.Locale, update.GetWeight(), update.Client.getLocaleMask(), update.Client.GetContributorID())
 		} else {
 			state.OtherLocaleMass += update.GetWeight()
 		}
@@ -77,7 +77,7 @@ func (c *LocaleCount) isDisclosed() bool {
 func (s *SeedState) eraseLocale(client ClientKey) {
 	s.Locales = slices.DeleteFunc(s.Locales, func(count *LocaleCount) bool {
 		if !count.isDisclosed() {
-			count.ClientIds = slices.DeleteFunc(count.ClientIds, func(id uint64) bool { return id == uint64(client.GetContributorID()) })
+			count.ClientIds = slices.DeleteFunc(count.ClientIds, func(id uint64) bool { return id == client.GetContributorID() })
 			count.ClientMask &^= client.getLocaleMask()
 		}
 		return count.ClientMask == 0 && len(count.ClientIds) == 0

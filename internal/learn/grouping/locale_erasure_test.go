@@ -23,7 +23,7 @@ func TestLocaleIsDisclosedByExactlyTheMinimumOfClients(t *testing.T) {
 		// The first client is erased, and each client reports twice.
 		for index := range minLocaleClientCount + 1 {
 			for range 2 {
-				seed.state.addLocale("fi", 1, getClient(index).getLocaleMask(), uint64(getClient(index).GetContributorID()))
+				seed.state.addLocale("fi", 1, getClient(index).getLocaleMask(), getClient(index).GetContributorID())
 			}
 			if index == 5 {
 				seed.state.eraseLocale(getClient(0))
