@@ -84,7 +84,7 @@ func (b *encodedBackend) downloadModel(parameters []float32) []float32 {
 	if b.packsDownloads {
 		return roundTripPackedModel(b.task, parameters)
 	}
-	return b.roundTripModel(parameters, func(shape []int) tensor.DType { return tensor.SelectModelDType(b.download, shape) })
+	return b.roundTripModel(parameters, func(shape []int) tensor.DType { return tensor.SelectModelDType(b.download, shape, false) })
 }
 
 func (b *encodedBackend) Upload(ctx context.Context, upload simulate.Upload) error {

@@ -18,8 +18,8 @@ func (t *Task) EncodeModel(parameters []float32, encoding api.Encoding) ([]byte,
 		return nil, err
 	}
 	var builder tensor.Builder
-	for _, trainable := range t.trainable {
-		trainable.addValues(&builder, parameters[trainable.begin:trainable.end], dtype)
+	for index := range t.trainable {
+		t.addValues(&builder, index, parameters, dtype)
 	}
 	return builder.Encode(), nil
 }
@@ -52,16 +52,18 @@ func (t *Task) AddFrozenTensors(body []byte) ([][]byte, error) {
 	return builder.EncodeParts(), nil
 }
 
-// addValues adds the tensor to a model that is served as modelDType.
-func (t trainableTensor) addValues(builder *tensor.Builder, values []float32, modelDType tensor.DType) {
-	builder.AddFloats(t.name, t.shape, values, SelectServedDType(modelDType, t.shape, t.isStatistic))
+// addValues adds the trainable tensor of index to a model that is served as modelDType.
+func (t *Task) addValues(builder *tensor.Builder, index int, parameters []float32, modelDType tensor.DType) {
+	trainable := t.trainable[index]
+	dtype := SelectServedDType(modelDType, trainable.shape, trainable.isStatistic, t.getOutliers().isInRow[index])
+	builder.AddFloats(trainable.name, trainable.shape, parameters[trainable.begin:trainable.end], dtype)
 }
 
 // SelectServedDType returns the element type of a trainable tensor in a model that is served as modelDType.
-func SelectServedDType(modelDType tensor.DType, shape []int, isStatistic bool) tensor.DType {
+func SelectServedDType(modelDType tensor.DType, shape []int, isStatistic, hasRowOutliers bool) tensor.DType {
 	if isStatistic {
 		// The engine adds a client's delta to the exact value to recover the client's own.
 		return tensor.F32
 	}
-	return tensor.SelectModelDType(modelDType, shape)
+	return tensor.SelectModelDType(modelDType, shape, hasRowOutliers)
 }

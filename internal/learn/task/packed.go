@@ -24,10 +24,11 @@ const PackedBodyVersion = 2
 const maxPackedModelBytes = 8 * MaxParameterCount
 
 // EncodePackedModel returns the gzip-compressed safetensors body of parameters. A large tensor is stored as its
-// rounded offset from the reference model, and the others as in an I8 model. Frozen tensors are absent.
+// rounded offset from the reference model, or as F16 if an outlier has moved too far for that.
+// The others are as in an I8 model. Frozen tensors are absent.
 //
 // baseBody is nil, or the unmodified result of a call without a base. Offsets are then stored as differences from
-// those of the model baseName. They decode to the same values with any base or none.
+// those of the model baseName, if that has them all. They decode to the same values with any base or none.
 func (t *Task) EncodePackedModel(parameters []float32, baseName string, baseBody []byte) (_ []byte, err error) {
 	if err := t.checkParameterCount(parameters); err != nil {
 		return nil, err
@@ -43,18 +44,34 @@ func (t *Task) EncodePackedModel(parameters []float32, baseName string, baseBody
 		}
 	}
 	for index, trainable := range t.trainable {
-		values, stepFactors := parameters[trainable.begin:trainable.end], t.getStepFactors()[index]
-		if stepFactors == nil {
-			trainable.addValues(&builder, values, tensor.I8)
+		if t.addUnpackedTensor(&builder, index, parameters) {
 			continue
 		}
-		blocks := tensor.RoundOffset(values, t.InitialParameters[trainable.begin:trainable.end], stepFactors)
+		if baseBlocks != nil && baseBlocks[index] == nil {
+			return t.EncodePackedModel(parameters, "", nil)
+		}
+		blocks := tensor.RoundOffset(parameters[trainable.begin:trainable.end], t.InitialParameters[trainable.begin:trainable.end],
+			t.getStepFactors()[index], t.getOutliers().packedIndexes[index])
 		if baseBlocks != nil {
 			builder.AddBytes(api.AddsBasePrefix+trainable.name, tensor.SubtractBlocks(blocks, baseBlocks[index]))
 		}
 		builder.AddPacked(trainable.name, blocks)
 	}
 	return compressModel(builder.EncodeParts()), nil
+}
+
+// addUnpackedTensor adds the trainable tensor of index, unless the model parameters has it in packed form.
+func (t *Task) addUnpackedTensor(builder *tensor.Builder, index int, parameters []float32) (isAdded bool) {
+	begin, end, blockCount := t.trainable[index].begin, t.trainable[index].end, len(t.getStepFactors()[index])
+	switch {
+	case blockCount == 0:
+		t.addValues(builder, index, parameters, tensor.I8)
+	case !tensor.CanRoundOffset(parameters[begin:end], t.InitialParameters[begin:end], blockCount, t.getOutliers().packedIndexes[index]):
+		t.addValues(builder, index, parameters, tensor.F16)
+	default:
+		return false
+	}
+	return true
 }
 
 // decodeBlocks returns the blocks of each packed tensor of a whole model's body, parallel to Task.trainable.
@@ -65,7 +82,7 @@ func (t *Task) decodeBlocks(body []byte) ([][]tensor.Block, error) {
 	}
 	blocks := make([][]tensor.Block, len(t.trainable))
 	for index, trainable := range t.trainable {
-		if t.getStepFactors()[index] != nil {
+		if file.HasPacked(trainable.name) {
 			packed, err := file.GetPacked(trainable.name, trainable.end-trainable.begin)
 			if err != nil {
 				return nil, err
@@ -77,16 +94,15 @@ func (t *Task) decodeBlocks(body []byte) ([][]tensor.Block, error) {
 }
 
 // EncodeUnchangedModel returns a body that decodes like the result of EncodePackedModel if parameters are those of the model baseName.
-// It reads only the tensors that are not packed.
+// It reads only the tensors that are not packed, and the blocks with outliers.
 func (t *Task) EncodeUnchangedModel(parameters []float32, baseName string) ([]byte, error) {
 	if err := t.checkParameterCount(parameters); err != nil {
 		return nil, err
 	}
 	builder := tensor.Builder{Metadata: map[string]string{api.MetadataBase: baseName}}
 	for index, trainable := range t.trainable {
-		if blockCount := len(t.getStepFactors()[index]); blockCount == 0 {
-			trainable.addValues(&builder, parameters[trainable.begin:trainable.end], tensor.I8)
-		} else {
+		if !t.addUnpackedTensor(&builder, index, parameters) {
+			blockCount := len(t.getStepFactors()[index])
 			builder.AddBytes(api.AddsBasePrefix+trainable.name, slices.Repeat([]byte{1}, blockCount))
 			builder.AddPacked(trainable.name, make([]tensor.Block, blockCount))
 		}

@@ -41,11 +41,17 @@ func GetDType(encoding api.Encoding) (DType, error) {
 // SelectModelDType returns the element type of a tensor in a model that is served as dtype.
 // Biases and normalization statistics are F16 in an I8 model: they are a negligible share of the bytes,
 // and one scale for the whole vector would round a small variance to zero.
-func SelectModelDType(dtype DType, shape []int) DType {
-	if dtype == I8 && !hasRowScales(shape) {
+// So is a tensor for which HasRowOutliers is true of the initial values.
+func SelectModelDType(dtype DType, shape []int, hasRowOutliers bool) DType {
+	if dtype == I8 && (!hasRowScales(shape) || hasRowOutliers) {
 		return F16
 	}
 	return dtype
+}
+
+// HasRowOutliers reports whether an outlier of values would set the I8 scale of a row.
+func HasRowOutliers(shape []int, values []float32) bool {
+	return hasRowScales(shape) && len(FindOutliers(values, len(values)/shape[0])) > 0
 }
 
 // SelectSignatureDType returns the element type of a signature that is sent as dtype.
@@ -55,18 +61,8 @@ func SelectSignatureDType(dtype DType, signature []float32) DType {
 	if dtype != I8 {
 		return dtype
 	}
-	// The bits of non-negative floats are ordered as their values are.
-	halfScaleBits := math.Float32bits(computeI8Scale(Measure(signature).MaxMagnitude) / 2)
-	zeroCount, smallCount := 0, 0
-	for _, value := range signature {
-		magnitudeBits := math.Float32bits(value) &^ (1 << 31)
-		if magnitudeBits == 0 {
-			zeroCount++
-		}
-		if magnitudeBits <= halfScaleBits {
-			smallCount++
-		}
-	}
+	zeroCount := countMagnitudesUpTo(signature, 0)
+	smallCount := countMagnitudesUpTo(signature, computeI8Scale(Measure(signature).MaxMagnitude)/2)
 	if float64(smallCount-zeroCount) > maxZeroedShare*float64(len(signature)-zeroCount) {
 		return F32
 	}

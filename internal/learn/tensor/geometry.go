@@ -18,6 +18,9 @@ type Geometry struct {
 	tensors                               []tensorRows
 	rowCount, parameterCount, matrixCount int
 	initialSquaredNorm                    float64
+	// roundedSpans are the ascending parts of the parameter vector that RoundModel rounds.
+	roundedSpans []Span
+	hasOutliers  bool
 }
 
 // Span is a range of indexes in the parameter vector.
@@ -60,6 +63,7 @@ func (g *Geometry) AddTensor(offset int, shape []int, initialValues []float32) {
 	g.rowCount += (length + rowLength - 1) / rowLength
 	g.parameterCount += length
 	g.initialSquaredNorm += squaredNorm
+	g.addRoundedSpans(offset, initialValues)
 }
 
 // CountParameters returns the number of optimized parameters.

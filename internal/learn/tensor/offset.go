@@ -1,6 +1,9 @@
 package tensor
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // The step of a block of an offset, before its precision factor. journal/packed-encoding.md has the alternatives.
 const (
@@ -13,20 +16,73 @@ const (
 // RoundOffset returns the blocks of values minus reference. A block's step is the root mean square of its offset, within
 // the limits above, times its element of stepFactors. A coarser step would round the learned change to zero.
 //
+// outliers is the result of FindOutliers for the blocks of reference. Neither root mean square includes them.
+//
 // Steps are powers of two, so that SubtractBlocks is exact. The result is identical on every CPU.
-func RoundOffset(values, reference []float32, stepFactors []float64) []Block {
+func RoundOffset(values, reference []float32, stepFactors []float64, outliers []int) []Block {
 	blocks, blockLength := make([]Block, len(stepFactors)), divideRoundingUp(len(values), len(stepFactors))
 	storage, buffer := make([]int8, len(values)), make([]float32, blockLength)
 	for index, stepFactor := range stepFactors {
 		begin, end := index*blockLength, min((index+1)*blockLength, len(values))
-		offsets := buffer[:end-begin]
-		copy(offsets, values[begin:end])
-		axpy(-1, reference[begin:end], offsets)
-		block := Block{selectStep(values[begin:end], offsets, stepFactor), storage[begin:end]}
+		offsets := subtractReference(buffer, values[begin:end], reference[begin:end])
+		block := Block{Integers: storage[begin:end]}
+		if blockOutliers := selectIndexes(outliers, begin, end); len(blockOutliers) == 0 {
+			block.Scale = selectStep(values[begin:end], offsets, stepFactor)
+		} else {
+			block.Scale = max(selectOrdinaryStep(values[begin:end], offsets, stepFactor, blockOutliers, begin), findMinStep(offsets))
+		}
 		encodeI8(viewIntegerBytes(block.Integers), offsets, []float32{block.Scale})
 		blocks[index] = block
 	}
 	return blocks
+}
+
+// CanRoundOffset reports whether the offset of each outlier fits the step that the other values of its block have with
+// a step factor of 1. Otherwise RoundOffset would round their change to zero. It reads only the blocks with outliers.
+func CanRoundOffset(values, reference []float32, blockCount int, outliers []int) bool {
+	blockLength := divideRoundingUp(len(values), blockCount)
+	buffer := make([]float32, blockLength)
+	for len(outliers) > 0 {
+		begin := outliers[0] - outliers[0]%blockLength
+		end := min(begin+blockLength, len(values))
+		offsets, blockOutliers := subtractReference(buffer, values[begin:end], reference[begin:end]), selectIndexes(outliers, begin, end)
+		if findMinStep(offsets) > selectOrdinaryStep(values[begin:end], offsets, 1, blockOutliers, begin) {
+			return false
+		}
+		outliers = outliers[len(blockOutliers):]
+	}
+	return true
+}
+
+// findMinStep returns the least step whose integers hold offsets.
+func findMinStep(offsets []float32) float32 {
+	return float32(findNextPowerOfTwo(max(float64(Measure(offsets).MaxMagnitude)/maxOffsetInteger, minI8Scale)))
+}
+
+func subtractReference(buffer, values, reference []float32) (offsets []float32) {
+	offsets = buffer[:copy(buffer, values)]
+	axpy(-1, reference, offsets)
+	return offsets
+}
+
+// selectIndexes returns the part of the ascending indexes that is at least begin and below end.
+func selectIndexes(indexes []int, begin, end int) []int {
+	first, _ := slices.BinarySearch(indexes, begin)
+	last, _ := slices.BinarySearch(indexes, end)
+	return indexes[first:last]
+}
+
+// selectOrdinaryStep returns the step of the values other than outliers, whose indexes start at begin.
+func selectOrdinaryStep(values, offsets []float32, stepFactor float64, outliers []int, begin int) float32 {
+	var ordinaryValues, ordinaryOffsets []float32
+	for index, value := range values {
+		if len(outliers) > 0 && outliers[0] == begin+index {
+			outliers = outliers[1:]
+		} else {
+			ordinaryValues, ordinaryOffsets = append(ordinaryValues, value), append(ordinaryOffsets, offsets[index])
+		}
+	}
+	return selectStep(ordinaryValues, ordinaryOffsets, stepFactor)
 }
 
 // selectStep returns the step of a block, which float64 sums in index order define.

@@ -26,7 +26,7 @@ func TestRoundOffsetMatchesSumsInIndexOrder(t *testing.T) {
 		_, exponent := math.Frexp(max(stepFactor*size/math.Sqrt2, float64(Measure(offsets).MaxMagnitude)/maxOffsetInteger, minI8Scale))
 		expected := Block{float32(math.Ldexp(1, exponent)), make([]int8, length)}
 		roundToIntegers(expected.Integers, offsets, 1/expected.Scale)
-		actual := RoundOffset(values, reference, []float64{stepFactor})[0]
+		actual := RoundOffset(values, reference, []float64{stepFactor}, nil)[0]
 		if actual.Scale != expected.Scale || !slices.Equal(actual.Integers, expected.Integers) {
 			t.Fatalf("trial %d: the block is %v, expected %v", trial, actual, expected)
 		}

@@ -42,17 +42,35 @@ type roundedRun struct {
 	blocksBegin int
 }
 
+// addRoundedSpans adds the whole blocks of a long tensor that have no outlier.
+// The offset of an outlier can be as large as its value, as under weight decay.
+func (g *Geometry) addRoundedSpans(offset int, initialValues []float32) {
+	if len(initialValues) < minRoundedLength {
+		return
+	}
+	begin, end := 0, len(initialValues)-len(initialValues)%roundedBlockLength
+	outliers := findOutliersAbove(initialValues[:end], roundedBlockLength, maxRoundedRatio)
+	g.hasOutliers = g.hasOutliers || len(outliers) > 0
+	for _, index := range append(outliers, end) {
+		blockBegin := index - index%roundedBlockLength
+		if blockBegin > begin {
+			g.roundedSpans = append(g.roundedSpans, Span{offset + begin, offset + blockBegin})
+		}
+		begin = blockBegin + roundedBlockLength
+	}
+}
+
+// HasOutliers reports whether RoundModel keeps a block exact because of an outlier.
+func (g *Geometry) HasOutliers() bool { return g.hasOutliers }
+
 func (g *Geometry) listRoundedRuns() iter.Seq[roundedRun] {
 	return func(yield func(roundedRun) bool) {
 		begin := 0
-		for matrix := range g.ListTensors() {
-			if length := matrix.End - matrix.Begin; length >= minRoundedLength {
-				end := matrix.End - length%roundedBlockLength
-				if !yield(roundedRun{Span{begin, end}, matrix.Begin}) {
-					return
-				}
-				begin = end
+		for _, span := range g.roundedSpans {
+			if !yield(roundedRun{Span{begin, span.End}, span.Begin}) {
+				return
 			}
+			begin = span.End
 		}
 		if begin < g.Length {
 			yield(roundedRun{Span{begin, g.Length}, g.Length})

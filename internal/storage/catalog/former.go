@@ -23,7 +23,7 @@ func (s *Store) listRetainedModels(state, previous *State) (map[string]releasedM
 				return nil, err
 			}
 		}
-		former := &State{State: new(*state.State), View: &ledger.View{Control: state.View.Control, Catalog: catalog}}
+		former := &State{State: new(*state.State), Task: state.Task, View: &ledger.View{Control: state.View.Control, Catalog: catalog}}
 		former.Version, former.Pool, former.Groups = catalog.Version, grouping.NewPool(state.Settings.Grouping, seeds), groups
 		former.releasedModels = listReleasedModels(former, previous)
 		previous = former

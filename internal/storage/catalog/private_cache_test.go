@@ -30,7 +30,7 @@ func createPrivateState(encoding api.Encoding) (state *State, requested, other s
 			From: engine.Values{0}, To: engine.Values{1}, Fraction: fraction,
 			Geometry: &tensor.Geometry{Length: 1}, Reference: []float32{0},
 		}
-		state.releasedModels[formatNameStem(state.View, model)] = releasedModel{vector: model, isCurrent: true}
+		state.releasedModels[formatNameStem(state, model)] = releasedModel{vector: model, isCurrent: true}
 		return state.FormatModelName(model, encoding)
 	}
 	return state, addServedModel(0.25), addServedModel(0.5)

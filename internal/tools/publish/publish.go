@@ -243,7 +243,9 @@ func (s *pass) encodeInitialModel(ctx context.Context) ([]byte, error) {
 	var builder tensor.Builder
 	for _, t := range s.task.Tensors {
 		if t.Trainable {
-			builder.AddFloats(t.Name, t.Shape, parameters[t.Name], task.SelectServedDType(dtype, t.Shape, t.Statistic != ""))
+			values := parameters[t.Name]
+			servedDType := task.SelectServedDType(dtype, t.Shape, t.Statistic != "", tensor.HasRowOutliers(t.Shape, values))
+			builder.AddFloats(t.Name, t.Shape, values, servedDType)
 		}
 	}
 	return builder.Encode(), nil
