@@ -6,6 +6,6 @@
 
 **Fix.** Wherever the rollback replaces a withdrawn head, in a group or in a fold's checkpoint, it withdraws that group's IDs. That includes a child that was merged or retired into a third group, which the tester had not tried.
 
-**Remainder.** A group keeps the checkpoints of its last three folds. A child whose fold is older is no longer known.
+**Remainder.** The rollback knows a folded child only by the checkpoint of its fold, which [lasts as long as its successor's earlier checkpoints](rollback-omits-earlier-merges.md).
 
 **Test.** `TestRollbackWithdrawsModelsOfEveryChildThatSharedItsHead` failed for all four kinds of fold.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -9,8 +10,12 @@ import (
 )
 
 // A group keeps the first checkpoint of each of its last few hours and days, and those of its last few folds.
+//
+// Invariant: it also keeps the checkpoint of every fold that follows a kept one, so a rollback can undo all later folds.
 const (
 	checkpointsPerKind = 3
+	// maxFoldCount bounds a group's record. A fold beyond it is dropped together with all earlier checkpoints.
+	maxFoldCount = 64
 	secondsPerHour     = 3600
 	secondsPerDay      = 24 * secondsPerHour
 )
@@ -121,5 +126,12 @@ func (g *Group) addCheckpoint(added *Checkpoint) {
 	for _, kind := range [][]*Checkpoint{folds, hourly, daily} {
 		kept = append(kept, kind[max(0, len(kind)-checkpointsPerKind):]...)
 	}
-	g.Checkpoints = slices.DeleteFunc(g.Checkpoints, func(checkpoint *Checkpoint) bool { return !slices.Contains(kept, checkpoint) })
+	// A rollback selects by version, which the folds of one epoch share.
+	firstVersion := slices.MinFunc(kept, func(left, right *Checkpoint) int { return cmp.Compare(left.Version, right.Version) }).Version
+	if len(folds) > maxFoldCount {
+		firstVersion = max(firstVersion, folds[len(folds)-maxFoldCount-1].Version+1)
+	}
+	g.Checkpoints = slices.DeleteFunc(g.Checkpoints, func(checkpoint *Checkpoint) bool {
+		return checkpoint.Version < firstVersion || checkpoint.Fold == nil && !slices.Contains(kept, checkpoint)
+	})
 }

@@ -1,8 +1,11 @@
 package engine
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/acfl/acfl/internal/testutil/require"
 )
 
 func TestCheckpointsKeepRecentHoursDaysAndMerges(t *testing.T) {
@@ -32,5 +35,31 @@ func TestPeriodicCheckpointNeverSharesTheVersionOfAMerge(t *testing.T) {
 	group.addPeriodicCheckpoint(&Checkpoint{Version: 6, TaskTime: 0})
 	if len(group.Checkpoints) != 2 || group.Checkpoints[1].Version != 6 {
 		t.Errorf("checkpoints are %v, expected the merge at version 5 and a periodic one at version 6", group.Checkpoints)
+	}
+}
+
+func TestEveryKeptCheckpointIsFollowedByAllLaterFolds(t *testing.T) {
+	for _, foldShare := range []float64{0.02, 0.3, 0.9} {
+		group, random := &Group{}, rand.New(rand.NewPCG(1, 1))
+		var foldVersions []uint64
+		for version := range uint64(1000) {
+			if random.Float64() < foldShare {
+				for range 1 + random.IntN(4) {
+					foldVersions = append(foldVersions, version)
+					group.addCheckpoint(&Checkpoint{Version: version, Fold: &Fold{}})
+				}
+			} else {
+				group.addPeriodicCheckpoint(&Checkpoint{Version: version, TaskTime: float64(version) * secondsPerHour / 2})
+			}
+			var actual []uint64
+			for _, checkpoint := range group.Checkpoints {
+				if checkpoint.Fold != nil {
+					actual = append(actual, checkpoint.Version)
+				}
+			}
+			first, _ := slices.BinarySearch(foldVersions, group.Checkpoints[0].Version)
+			require.True(t, slices.Equal(actual, foldVersions[first:]) && len(actual) <= maxFoldCount,
+				"version %d: the kept folds are %v, expected %v and at most %d", version, actual, foldVersions[first:], maxFoldCount)
+		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // A device of the child stores its fine-tuned model under the child's ID, whichever group the child has joined since.
@@ -86,5 +85,17 @@ func TestRollbackRecreatesEveryGroupThatWasMergedSince(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventMerge, Group: id, Successor: 1})
 	}
 	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: target.Version})
-	require.True(xfail.Mark(t), len(c.Groups) == 5, "there are %d groups after the rollback, expected 5", len(c.Groups))
+	require.True(t, len(c.Groups) == 5, "there are %d groups after the rollback, expected 5", len(c.Groups))
+}
+
+func TestRollbackWithdrawsModelsOfChildThatPrecedesManyMerges(t *testing.T) {
+	c := newTrainedGroups(t, []float32{10, 0}, []float32{0, 10}, []float32{-10, 0}, []float32{0, -10}, []float32{10, 10})
+	target := c.Groups[1].Checkpoints[0]
+	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, []float32{10, 1})[0].Child
+	incumbent := registry.NewCandidateID(child, c.Version)
+	for _, id := range []uint64{child, 3, 4, 5} {
+		c.applyOperation(api.Operation{Type: api.EventMerge, Group: id, Successor: 2})
+	}
+	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: target.Version})
+	require.True(t, c.selectModel(2, registry.Client{Decides: true, Incumbent: incumbent}).IsIncumbentWithdrawn, "the child's model stays")
 }
