@@ -1,6 +1,9 @@
 package check
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A published model is public, and its difference from an earlier one must not be that of a few clients. So each model of
 // a group has a contribution version: it holds updates of at least minCount distinct clients that the group applied at that
@@ -19,8 +22,25 @@ func (s *State) GetOrAddContributors() *Contributors {
 	return s.Contributors
 }
 
+// isValidFor reports whether the contribution versions were computed for at least minCount clients. c may be nil.
+func (c *Contributors) isValidFor(minCount int) bool {
+	return cmp.Or(int(c.GetMinCount()), len(c.GetClients())) >= minCount
+}
+
+// FindHeadVersion returns the head's contribution version for minCount, which may have changed since its release. c may be nil.
+func (c *Contributors) FindHeadVersion(minCount int) uint64 {
+	if !c.isValidFor(minCount) {
+		return 0
+	}
+	return c.GetHeadVersion()
+}
+
 // AddClients records the clients whose updates entered the buffer at version, and keeps the latest minCount.
 func (c *Contributors) AddClients(clients []uint64, version uint64, minCount int) {
+	if !c.isValidFor(minCount) {
+		c.CandidateVersion, c.FrozenVersion, c.PassedVersion, c.HeadVersion = 0, 0, 0, 0
+	}
+	c.MinCount = uint32(minCount)
 	for _, client := range clients {
 		c.EraseClient(client)
 		c.Clients, c.Versions = append(c.Clients, abbreviateClient(client)), append(c.Versions, version)

@@ -384,8 +384,10 @@ type Contributors struct {
 	FrozenVersion    uint64 `protobuf:"varint,4,opt,name=frozen_version,json=frozenVersion,proto3" json:"frozen_version,omitempty"`
 	PassedVersion    uint64 `protobuf:"varint,5,opt,name=passed_version,json=passedVersion,proto3" json:"passed_version,omitempty"`
 	HeadVersion      uint64 `protobuf:"varint,6,opt,name=head_version,json=headVersion,proto3" json:"head_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The contribution versions hold for every min_publication_clients up to this. If it is 0, that is the number of clients.
+	MinCount      uint32 `protobuf:"varint,7,opt,name=min_count,json=minCount,proto3" json:"min_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Contributors) Reset() {
@@ -456,6 +458,13 @@ func (x *Contributors) GetPassedVersion() uint64 {
 func (x *Contributors) GetHeadVersion() uint64 {
 	if x != nil {
 		return x.HeadVersion
+	}
+	return 0
+}
+
+func (x *Contributors) GetMinCount() uint32 {
+	if x != nil {
+		return x.MinCount
 	}
 	return 0
 }
@@ -1217,14 +1226,15 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\ametrics\x18{ \x01(\v2\x12.acfl.metric.StateR\ametrics\x12=\n" +
 	"\fcontributors\x18\x8c\x01 \x01(\v2\x18.acfl.check.ContributorsR\fcontributorsB\x0e\n" +
 	"\f_reported_atB\x13\n" +
-	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100J\x04\bz\x10{\"\xe2\x01\n" +
+	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100J\x04\bz\x10{\"\xff\x01\n" +
 	"\fContributors\x12\x18\n" +
 	"\aclients\x18\x01 \x03(\aR\aclients\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12+\n" +
 	"\x11candidate_version\x18\x03 \x01(\x04R\x10candidateVersion\x12%\n" +
 	"\x0efrozen_version\x18\x04 \x01(\x04R\rfrozenVersion\x12%\n" +
 	"\x0epassed_version\x18\x05 \x01(\x04R\rpassedVersion\x12!\n" +
-	"\fhead_version\x18\x06 \x01(\x04R\vheadVersion\"\xb7\x01\n" +
+	"\fhead_version\x18\x06 \x01(\x04R\vheadVersion\x12\x1b\n" +
+	"\tmin_count\x18\a \x01(\rR\bminCount\"\xb7\x01\n" +
 	"\rTrackedClient\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12%\n" +
 	"\x0esignature_norm\x18\x02 \x01(\x02R\rsignatureNorm\x12'\n" +

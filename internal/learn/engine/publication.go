@@ -41,7 +41,7 @@ func (s *State) DescribeHead(id uint64) api.Head {
 	}
 	return api.Head{
 		Entry: formatSortableEntry(group.Head.ID), Version: group.Head.ID.Version,
-		ContributionVersion: group.Check.Contributors.GetHeadVersion(),
+		ContributionVersion: group.Check.Contributors.FindHeadVersion(s.Pool.GetConfig().MinPublicationClients),
 	}
 }
 

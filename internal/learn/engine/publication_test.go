@@ -39,9 +39,8 @@ func TestHeadHoldsEnoughClientsSinceItsContributionVersion(t *testing.T) {
 			testTask: newTestTask(t, make(Values, maxTracedUpdateCount), []float32{10, 0}, []float32{0, 10}),
 			random:   rand.New(rand.NewPCG(randomSeed, 1)),
 		}
-		config := h.Pool.GetConfig()
-		config.MinPublicationClients = testPublicationClients
-		h.Pool, h.ClientCount = grouping.NewPool(config, h.Pool.ListSeeds()), 100
+		h.setPublicationClients(testPublicationClients)
+		h.ClientCount = 100
 		for len(h.updates) < maxTracedUpdateCount-100 && h.Version < 120 {
 			if h.runRandomEpoch(randomSeed%3 > 0); h.random.IntN(5) == 0 {
 				h.applyRandomEdit()
@@ -58,6 +57,43 @@ func TestHeadHoldsEnoughClientsSinceItsContributionVersion(t *testing.T) {
 		}
 	}
 	require.True(t, checkedHeadCount > 100 && headCount > checkedHeadCount+100, "%d of %d heads were checked", checkedHeadCount, headCount)
+}
+
+func (c *testTask) setPublicationClients(count int) {
+	config := c.Pool.GetConfig()
+	config.MinPublicationClients = count
+	c.Pool = grouping.NewPool(config, c.Pool.ListSeeds())
+}
+
+func TestHeadHoldsEnoughClientsForTheCurrentSetting(t *testing.T) {
+	headCount := 0
+	for randomSeed := range uint64(12) {
+		h := &tracedHistory{
+			testTask: newTestTask(t, make(Values, maxTracedUpdateCount), []float32{10, 0}, []float32{0, 10}),
+			random:   rand.New(rand.NewPCG(randomSeed, 2)),
+		}
+		h.ClientCount = 100
+		for len(h.updates) < maxTracedUpdateCount-100 && h.Version < 120 {
+			if h.runRandomEpoch(randomSeed%3 > 0); h.random.IntN(5) == 0 {
+				h.applyRandomEdit()
+			}
+			if h.random.IntN(6) == 0 {
+				h.setPublicationClients(5 + h.random.IntN(20))
+			}
+			for id, group := range h.Groups {
+				// Release 0.4.0 stores no count.
+				if contributors := group.Check.Contributors; contributors != nil && randomSeed%2 == 0 {
+					contributors.MinCount = 0
+				}
+				if head := h.DescribeHead(id); head.ContributionVersion != 0 {
+					count, minCount := h.countClients(id, head.ContributionVersion), h.Pool.GetConfig().MinPublicationClients
+					require.True(t, count >= minCount, "seed %d: the head %+v holds %d clients, expected %d", randomSeed, head, count, minCount)
+					headCount++
+				}
+			}
+		}
+	}
+	require.True(t, headCount > 100, "only %d heads were publishable", headCount)
 }
 
 // countClients counts the distinct clients of the group id, from firstVersion on, whose updates its head holds.
