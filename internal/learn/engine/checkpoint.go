@@ -15,9 +15,9 @@ import (
 const (
 	checkpointsPerKind = 3
 	// maxFoldCount bounds a group's record. A fold beyond it is dropped together with all earlier checkpoints.
-	maxFoldCount = 64
-	secondsPerHour     = 3600
-	secondsPerDay      = 24 * secondsPerHour
+	maxFoldCount   = 64
+	secondsPerHour = 3600
+	secondsPerDay  = 24 * secondsPerHour
 )
 
 // Checkpoint is an immutable target of a rollback. It holds only entries, so a rollback reveals nothing that was not released.
