@@ -21,13 +21,14 @@ and the state hashes must still agree. 0.4.0 had solved that by stopping the clu
   0.4.0 already stops at such a command, and refuses such a store or backup.
 - A changed rule applies only if `View.HasFormat6`, and format 5 keeps writing the same bytes. A proposer uses a new command or field only then.
 - Bytes that are opaque to the ledger get fields without a switch. Their absence must be valid at any time, since an owner with 0.4.0 drops them.
-- A cluster that has applied no command starts with format 6, so a new cluster does not depend on all of its founders being up.
+- A cluster that has applied no command starts with format 6 unless a running member refuses it, so a new cluster does not depend on all of its founders being up.
+  The first version asked no member, and the independent tester `redundancy` (a model) stopped three nodes of 0.4.0 with a first task (`TestFirstCommandHasFormatThatEveryRunningMemberKnows`).
   A replica with an empty state first makes a linearizable read: with a new disk it would otherwise raise the format of a mixed cluster.
 
 ## Costs
 
 - While a member is down or runs 0.4.0, the cluster keeps the rules of format 5, with their bugs.
-- In a cluster without any task, the first request to an upgraded node stops the nodes that still run 0.4.0.
+- A member with 0.4.0 that is down during a cluster's very first command stops when it returns, until it is upgraded.
 
 ## Evidence
 

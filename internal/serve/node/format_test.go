@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -32,4 +33,28 @@ func TestFormatIsUpgradedOnceEveryMemberConfirmsIt(t *testing.T) {
 			require.True(c, task.ledger.GetView().HasFormat6(), "task %q does not have format 6", task.Name)
 		}
 	})
+}
+
+// Node 3 has only a transport. Like release 0.4.0, that refuses the confirmation as an unknown method.
+func TestFirstCommandHasFormatThatEveryRunningMemberKnows(t *testing.T) {
+	for _, hasEarlierRelease := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t)
+			c.stopNode(3)
+			if o := c.options[3]; hasEarlierRelease {
+				peer := require.Value(transport.New(transport.Options{
+					ClusterID: o.ClusterID, NodeID: 3, ListenAddress: o.PeerListenAddress, Network: o.Network, Logger: o.Logger,
+				}))
+				peer.SetPeers(o.Peers)
+				require.NoError(c, peer.Start())
+				defer peer.Close()
+			}
+			time.Sleep(startupDuration)
+			_, _, err := c.nodes[1].Coordinator.AddTask(c.ctx, "first")
+			require.NoError(c, err)
+			time.Sleep(startupDuration)
+			view := c.nodes[1].ledger.GetView()
+			require.True(c, view.HasFormat6() != hasEarlierRelease, "the format is %d", view.Control.FormatVersion)
+		})
+	}
 }

@@ -194,7 +194,7 @@ func (n *Node) startComponents(o Options) (err error) {
 		FS: o.FS, Directory: o.getPath(ledgerDirectory), ClusterID: o.ClusterID, NodeID: o.NodeID, Peers: o.Peers,
 		Transport: n.transport, Logger: o.Logger, Registerer: o.Registerer, TrustedIncarnation: o.TrustedIncarnation,
 		PrepareToVote: n.prepareToVote, PrepareToReconfigure: n.prepareToReconfigure, CompleteRemoval: n.completeRemoval,
-	}, &replay.Machine{})
+	}, &replay.Machine{}, n.selectFirstFormat)
 	if err != nil {
 		return fmt.Errorf("open the ledger: %w", err)
 	}

@@ -25,7 +25,7 @@ func (l *Ledger) encodeCommand(ctx context.Context, command *ledgerpb.Command) (
 	return ledger.EncodeCommand(command)
 }
 
-// readFormatVersion returns a version that the cluster has reached, or the latest one if it has applied no command.
+// readFormatVersion returns a version that the cluster has reached, or selects one if it has applied no command.
 func (l *Ledger) readFormatVersion(ctx context.Context) (_ uint32, err error) {
 	state := l.machine.latest.Load()
 	if state.isMigrating {
@@ -37,8 +37,8 @@ func (l *Ledger) readFormatVersion(ctx context.Context) (_ uint32, err error) {
 			return 0, err
 		}
 	}
-	if state.defaultTask.view.Control.FormatVersion == ledger.BaseFormatVersion {
-		return ledger.BaseFormatVersion, nil
+	if version := state.defaultTask.view.Control.FormatVersion; version >= ledger.BaseFormatVersion {
+		return version, nil
 	}
-	return ledger.FormatVersion, nil
+	return l.selectFirstFormat(ctx), ctx.Err()
 }

@@ -17,24 +17,28 @@ import (
 type Ledger struct {
 	Replica *Replica
 
-	machine    *stateMachine
-	taskNumber uint64
+	machine           *stateMachine
+	taskNumber        uint64
+	selectFirstFormat func(context.Context) uint32
 }
 
 // Open opens the consensus replica with the ledgers as its state machine, and returns that of the default task.
-func Open(options consensus.Options, migration Migration) (*Ledger, error) {
+// selectFirstFormat returns the format version of a command for a cluster that has applied none.
+func Open(options consensus.Options, migration Migration, selectFirstFormat func(context.Context) uint32) (*Ledger, error) {
 	machine := newStateMachine(migration)
 	options.StateMachine = machine
 	replica, err := consensus.Open(options)
 	if err != nil {
 		return nil, err
 	}
-	return &Ledger{Replica: &Replica{Replica: replica}, machine: machine}, nil
+	return &Ledger{Replica: &Replica{Replica: replica}, machine: machine, selectFirstFormat: selectFirstFormat}, nil
 }
 
 // SelectTask returns the ledger of another task. While this node's state lacks that task, its view is empty.
 func (l *Ledger) SelectTask(taskNumber uint64) *Ledger {
-	return &Ledger{Replica: &Replica{l.Replica.Replica, ledger.GetKeyPrefix(taskNumber)}, machine: l.machine, taskNumber: taskNumber}
+	selected := *l
+	selected.Replica, selected.taskNumber = &Replica{l.Replica.Replica, ledger.GetKeyPrefix(taskNumber)}, taskNumber
+	return &selected
 }
 
 // GetTaskList returns the named tasks in this node's state, and a channel that is closed when they change.
