@@ -15,14 +15,16 @@ each with a new target. The Go client gave a flush only its ordinary timeout of 
 - A flush, an erasure and an operation end after 2 minutes without a published epoch.
 - A change of the members ends after 2 minutes in which no flushed update is published and no blob is repaired. Epochs alone are no progress there,
   since they continue while a repair fails. The status has that description, and the CLI prints it.
-- A removal has one flush, after the change, whose last epoch is in the ledger. The flush before it is skipped if every voter passes the status check:
-  each payload then survives the loss of one voter, and the flush would only replace them by later ones.
+- A removal has one flush, after the change, whose last epoch is in the ledger. The flush before it is skipped if an inventory of the voters shows that
+  each payload survives the loss of half of them, since the flush would only replace those by later ones.
 - A node with a new disk needs one flush instead of two.
 - A restarted node was `repairing` for a whole flush, 45 epochs, since its disk may be an older image. It still requests that flush, but serves as soon as an
   inventory of the voters shows that every held payload survives the loss of a minority. Peers with 0.4.0 do not answer, so it then waits as before.
 - A flush that a `restore --replace` has overtaken is refused. It reported success for the dropped updates.
 
-**A wrong guess.** Dropping the first flush always. With a voter down, a payload can have its last spare fragment on the node that is removed.
+**A regression.** The first version skipped that flush whenever every voter passed the status check. But an update that was acknowledged during an earlier pause
+of a node has no spare fragment, so one lost disk during the removal lost it. The independent tester `redundancy` (a model) showed that on processes.
+`TestRemovalFirstPublishesUpdatesThatLackSpareFragment` failed with that version.
 
 **Rejected.** Progress as HTTP 102 replies, which would also keep a load balancer from closing the connection. Some clients and proxies take them for the final reply.
 

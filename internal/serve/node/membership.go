@@ -10,6 +10,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/blob"
+	"github.com/acfl/acfl/internal/storage/quorum"
 )
 
 var methodEnsureBlobs = transport.Method{Name: "node.v1.EnsureBlobs"}
@@ -57,6 +58,20 @@ func (t *runningTask) publishFormerVoterPayloads(ctx context.Context) error {
 	return nil
 }
 
+// ensurePayloadMargin returns once each update that was accepted before the call is published, or survives the loss of half the voters.
+// Only one that was stored during an outage needs a flush. Another would only be replaced by later updates of the same code.
+func (t *runningTask) ensurePayloadMargin(ctx context.Context) error {
+	view, err := t.ledger.ReadView(ctx)
+	if err != nil || t.hasFragments(ctx, view, view.GetOpenEpoch(), quorum.CountNodesForChange) {
+		return err
+	}
+	lastEpoch, err := t.ledger.RequestSeal(ctx, 0, false)
+	if err != nil {
+		return err
+	}
+	return t.waitForFragments(ctx, lastEpoch, quorum.CountNodesForChange)
+}
+
 // ensureBlobs returns once this node meets goal for every live blob that was published before the call.
 func (n *Node) ensureBlobs(ctx context.Context, goal blob.Goal) error {
 	return n.runOnAllTasks(ctx, func(t *runningTask, ctx context.Context) error { return t.catalog.EnsureLiveBlobs(ctx, goal) })
@@ -89,7 +104,7 @@ func (n *Node) checkRemoval(ctx context.Context, nodeID uint64, isLost bool) err
 }
 
 // prepareToReconfigure returns once no data depends on storage nodes that were counted in an earlier membership, or that have failed.
-// Every blob then survives the loss of half the present voters, and so that of any minority after one more change.
+// Every earlier payload and blob then survives the loss of half the present voters, and so that of any minority after one more change.
 // A repairing node counts only once it has its blobs.
 func (n *Node) prepareToReconfigure(ctx context.Context) error {
 	if err := n.checkNoStall(); err != nil {
@@ -103,11 +118,8 @@ func (n *Node) prepareToReconfigure(ctx context.Context) error {
 	if err := n.runOnAllTasks(ctx, (*runningTask).publishFormerVoterPayloads); err != nil {
 		return err
 	}
-	// While every voter serves, each payload survives the loss of one. A flush would only replace them by later ones.
-	if !n.areVotersServing(ctx) {
-		if err := n.runOnAllTasks(ctx, (*runningTask).publishEarlierPayloads); err != nil {
-			return err
-		}
+	if err := n.runOnAllTasks(ctx, (*runningTask).ensurePayloadMargin); err != nil {
+		return err
 	}
 	return n.ensureBlobMargin(ctx)
 }

@@ -41,16 +41,6 @@ func (n *Node) ProbeMembers(ctx context.Context, members []api.Member) {
 	probes.Wait()
 }
 
-// areVotersServing reports whether every voter passes the check of `acfl cluster status`.
-func (n *Node) areVotersServing(ctx context.Context) bool {
-	var members []api.Member
-	for _, voter := range n.ledger.GetView().Control.Voters {
-		members = append(members, api.Member{NodeID: voter})
-	}
-	n.ProbeMembers(ctx, members)
-	return !slices.ContainsFunc(members, func(member api.Member) bool { return member.UnavailableReason != "" })
-}
-
 // probeMember sets the Zone of member if it votes, and serves under this node's leader. Otherwise it fails.
 func (n *Node) probeMember(ctx context.Context, member *api.Member) error {
 	reply, err := n.transport.Call(ctx, member.NodeID, methodCheckServing, nil)

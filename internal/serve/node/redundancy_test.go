@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
 )
@@ -89,6 +90,24 @@ func TestAnyDiskCanBeLostOnceStatusSucceedsAfterRemovalOfLostNodes(t *testing.T)
 			})
 		})
 	}
+}
+
+// While node 4 is isolated, an update has two data shards on nodes 1 to 3.
+func TestRemovalFirstPublishesUpdatesThatLackSpareFragment(t *testing.T) {
+	runWithHoldingNodes(t, 4, func(c *testCluster) {
+		c.network.Isolate("host4")
+		time.Sleep(3 * time.Second)
+		for marker := 1; marker < 16; marker++ {
+			c.contributeUpdate(1, marker, marker)
+		}
+		c.network.Heal()
+		c.waitForClusterStatus(1)
+		removal := make(chan error)
+		go func() { removal <- c.getCoordinator(1).RemoveMember(c.ctx, 3) }()
+		view := require.Value(c.nodes[1].ledger.WaitForView(c.ctx, func(view *ledger.View) bool { return len(view.Control.Voters) == 3 }))
+		require.NoError(c, <-removal)
+		require.True(c, view.CountUnpublishedUpdates() == 0, "the voters changed with %d unpublished updates", view.CountUnpublishedUpdates())
+	})
 }
 
 // measureBlobBytes returns the largest size of the blobs on a running node.

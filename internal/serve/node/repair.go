@@ -15,6 +15,7 @@ import (
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/storage/payload"
+	"github.com/acfl/acfl/internal/storage/quorum"
 )
 
 const (
@@ -124,29 +125,37 @@ func (t *runningTask) copyUnpublishedPayloads(ctx context.Context) error {
 // The flush of the held updates can take minutes, and only those that lack a fragment need it.
 func (t *runningTask) waitForAcceptedUpdates(ctx context.Context) error {
 	lastEpoch, err := t.ledger.FlushHeldUpdates(ctx)
-	for err == nil {
-		view := t.ledger.GetView()
-		if view.GetAppliedEpoch() >= lastEpoch {
-			break
-		}
-		var keys []payload.Key
-		view.VisitUnsealedUpdates(func(batch *ledgerpb.UpdateBatch, update *ledgerpb.Update, _ uint64) {
-			if batch.Epoch <= lastEpoch {
-				keys = append(keys, catalog.GetPayloadKey(update))
-			}
-		})
-		for _, update := range view.SealedUpdates {
-			if update.Stamp <= lastEpoch {
-				keys = append(keys, catalog.GetPayloadKey(update))
-			}
-		}
-		// A replica that has reopened its store can have an older view, which lacks some of the updates.
-		if view.Catalog.Version >= lastEpoch && len(t.payloads.SelectDeficient(ctx, keys, view.Control.Voters)) == 0 {
-			break
-		}
-		_, err = t.ledger.WaitForVersion(ctx, view.Catalog.Version+1)
+	if err != nil {
+		return err
 	}
-	return err
+	return t.waitForFragments(ctx, lastEpoch, quorum.CountSufficientNodes)
+}
+
+// waitForFragments returns once each update up to lastEpoch, whose flush is requested, is published or has countNodes holders.
+func (t *runningTask) waitForFragments(ctx context.Context, lastEpoch uint64, countNodes payload.CountNodesFunc) error {
+	for version := lastEpoch; ; {
+		view, err := t.ledger.WaitForVersion(ctx, version)
+		if err != nil || view.GetAppliedEpoch() >= lastEpoch || t.hasFragments(ctx, view, lastEpoch, countNodes) {
+			return err
+		}
+		version = view.Catalog.Version + 1
+	}
+}
+
+// hasFragments reports whether each unpublished update of view up to lastEpoch has countNodes holders.
+func (t *runningTask) hasFragments(ctx context.Context, view *ledger.View, lastEpoch uint64, countNodes payload.CountNodesFunc) bool {
+	var keys []payload.Key
+	view.VisitUnsealedUpdates(func(batch *ledgerpb.UpdateBatch, update *ledgerpb.Update, _ uint64) {
+		if batch.Epoch <= lastEpoch {
+			keys = append(keys, catalog.GetPayloadKey(update))
+		}
+	})
+	for _, update := range view.SealedUpdates {
+		if update.Stamp <= lastEpoch {
+			keys = append(keys, catalog.GetPayloadKey(update))
+		}
+	}
+	return len(t.payloads.SelectDeficient(ctx, keys, view.Control.Voters, countNodes)) == 0
 }
 
 func (n *Node) checkRepaired(ctx context.Context) error {

@@ -26,7 +26,7 @@ func TestOnlyLargeModelsArePackedBeforeTheirFirstRequest(t *testing.T) {
 		})
 		replica := require.Value(replicated.Open(consensus.Options{
 			FS: c.Nodes[1].Disk.FS, Directory: "ledger", ClusterID: "test", NodeID: 1, Transport: c.Nodes[1].Transport,
-		}, &replay.Machine{}))
+		}, &replay.Machine{}, nil))
 		defer replica.Replica.Close()
 		for parameterCount, expected := range map[int]bool{1000: false, client.MinPackedParameterCount: true} {
 			s, parameters := NewStore(replica, c.Nodes[1].Store, nil, NewBodyMemory(1<<30), nil), make([]float32, parameterCount)

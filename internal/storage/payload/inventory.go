@@ -9,7 +9,6 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/erasure"
-	"github.com/acfl/acfl/internal/storage/quorum"
 )
 
 // An inventory request is a sequence of keys. Its reply has codeSetBytes for each, little-endian:
@@ -34,9 +33,11 @@ func (s *Store) handleInventory(_ context.Context, _ uint64, request []byte) (re
 	return reply, nil
 }
 
-// SelectDeficient returns those of keys that too few of voters hold; see quorum.CountSufficientNodes.
-// A voter that does not answer holds none.
-func (s *Store) SelectDeficient(ctx context.Context, keys []Key, voters []uint64) (deficient []Key) {
+// CountNodesFunc returns the number of voters that must hold a fragment of a code with dataShardCount data shards.
+type CountNodesFunc func(voterCount, dataShardCount int) int
+
+// SelectDeficient returns those of keys of which no code has countNodes holders. A voter that does not answer holds none.
+func (s *Store) SelectDeficient(ctx context.Context, keys []Key, voters []uint64, countNodes CountNodesFunc) (deficient []Key) {
 	for batch := range slices.Chunk(keys, maxInventoryLength) {
 		replies := s.fetchInventories(ctx, batch, voters)
 		for index, key := range batch {
@@ -46,7 +47,7 @@ func (s *Store) SelectDeficient(ctx context.Context, keys []Key, voters []uint64
 				for _, reply := range replies {
 					holderCount += int(binary.LittleEndian.Uint32(reply[codeSetBytes*index:]) >> dataShardCount & 1)
 				}
-				isSufficient = holderCount >= quorum.CountSufficientNodes(len(voters), dataShardCount)
+				isSufficient = holderCount >= countNodes(len(voters), dataShardCount)
 			}
 			if !isSufficient {
 				deficient = append(deficient, key)

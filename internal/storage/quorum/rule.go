@@ -50,6 +50,10 @@ func CountSufficientNodes(voterCount, dataShardCount int) int {
 	return count
 }
 
+// CountNodesForChange returns the number of holders with which the data survives the loss of half the voters, rounded down,
+// and so that of any minority after one change of the voters.
+func CountNodesForChange(voterCount, dataShardCount int) int { return dataShardCount + voterCount/2 }
+
 // HasDeferredMargin reports whether a write to voterCount voters can succeed before Layout.TargetNodeCount of them have synced.
 func HasDeferredMargin(voterCount int) bool {
 	return voterCount > 1 && countMarginNodes(voterCount) > 0
