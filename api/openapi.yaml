@@ -913,6 +913,7 @@ components:
         failure_shares: {type: object, additionalProperties: {type: number}, description: "The share of the reported rounds that failed, by reason"}
         release: {$ref: "#/components/schemas/Release"}
         locales: {type: array, items: {$ref: "#/components/schemas/LocaleShare"}, description: "The hints of at least 20 distinct clients, largest first"}
+        unhinted_share: {type: number, description: "The share, rounded to 5%, of the active clients that send no hint. Absent without locales"}
         transition: {$ref: "#/components/schemas/Transition"}
         map_position: {type: array, items: {type: number}, minItems: 2, maxItems: 2}
         checkpoints: {type: array, items: {$ref: "#/components/schemas/Checkpoint"}}

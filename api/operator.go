@@ -38,6 +38,8 @@ type Group struct {
 	Release Release `json:"release"`
 	// Locales has the locales that enough distinct clients have sent, largest first.
 	Locales []LocaleShare `json:"locales,omitempty"`
+	// UnhintedShare is the share, rounded to 5%, of the active clients that send no locale. It is 0 without Locales.
+	UnhintedShare float64 `json:"unhinted_share,omitempty"`
 	// Transition is nil unless the group is inherited, and too few of its clients have migrated.
 	Transition *Transition `json:"transition,omitempty"`
 	// MapPosition is the centroid projected on the two leading principal components of all groups.

@@ -121,6 +121,18 @@ func (s *Seed) ListLocales() (shares []api.LocaleShare) {
 	return shares
 }
 
+// ComputeUnhintedShare returns the api.Group.UnhintedShare.
+func (s *Seed) ComputeUnhintedShare() float64 {
+	if len(s.ListLocales()) == 0 {
+		return 0
+	}
+	totalMass := s.state.OtherLocaleMass
+	for _, count := range s.state.Locales {
+		totalMass += count.Mass
+	}
+	return math.Round(s.state.OtherLocaleMass/max(totalMass, minDivisor)*localeShareSteps) / localeShareSteps
+}
+
 // computeLocaleShare returns the share of count in the sum of otherMass and the mass of all locales, or 0 if it is undisclosed.
 func (s *SeedState) computeLocaleShare(count *LocaleCount, otherMass float64) float64 {
 	if !count.isDisclosed() {

@@ -34,3 +34,14 @@ func TestLocaleIsDisclosedByExactlyTheMinimumOfClients(t *testing.T) {
 		}
 	}
 }
+
+func TestUnhintedShareIsDisclosedWithALocale(t *testing.T) {
+	seed := newRandomSeed(1, 8, 0, 0)
+	seed.state.OtherLocaleMass = 71
+	for clientMask, expected := range map[uint64]float64{1: 0, 1<<minLocaleClientCount - 1: 0.7} {
+		seed.state.Locales = []*LocaleCount{{Locale: "de", Mass: 29, ClientMask: clientMask}}
+		if actual := seed.ComputeUnhintedShare(); actual != expected {
+			t.Errorf("the share is %v with the mask %b, expected %v", actual, clientMask, expected)
+		}
+	}
+}

@@ -15,7 +15,8 @@ func rankLocales(manifest *api.Manifest, live []api.Group, previous map[string][
 	var counts []locale.Count
 	for _, group := range live {
 		for _, share := range group.Locales {
-			counts = append(counts, locale.Count{Group: group.ID, Locale: locale.Parse(share.Locale), Support: group.Support * share.Share})
+			support := group.Support * (1 - group.UnhintedShare) * share.Share
+			counts = append(counts, locale.Count{Group: group.ID, Locale: locale.Parse(share.Locale), Support: support})
 		}
 	}
 	supports := map[uint64]float64{}

@@ -495,3 +495,13 @@ func TestSecondDirectoryGetsNoModelOfFewFurtherClients(t *testing.T) {
 	second := require.Value(runPublisher(source, t.TempDir(), 0, true))
 	require.True(xfail.Mark(t), len(second.Groups) == 0, "the second directory has a model whose clients overlap the first one's")
 }
+
+func TestLocalesIgnoreClientsWithoutHint(t *testing.T) {
+	shares := []api.LocaleShare{{Locale: "de", Share: 1}}
+	live := []api.Group{
+		{ID: 1, GroupStatistics: api.GroupStatistics{Support: 115}, Locales: shares, UnhintedShare: 0.7},
+		{ID: 2, GroupStatistics: api.GroupStatistics{Support: 60}, Locales: shares},
+	}
+	locales, _ := rankLocales(&api.Manifest{Groups: []api.PublishedGroup{{ID: 1}, {ID: 2}}}, live, nil)
+	require.True(t, slices.Equal(locales["de"], []uint64{2, 1}), "the groups of de are %v, expected group 2 first", locales["de"])
+}
