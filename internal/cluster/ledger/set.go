@@ -84,7 +84,15 @@ func (s *Set) Load(reader kv.Reader) error {
 }
 
 // Apply executes an encoded command and returns a Result. After an error the replica must stop.
-func (s *Set) Apply(store kv.Store, encoded []byte) (any, error) {
+func (s *Set) Apply(store kv.Store, encoded []byte) (result any, err error) {
+	err = s.runChecked(store, func() error {
+		result, err = s.applyEncoded(store, encoded)
+		return err
+	})
+	return result, err
+}
+
+func (s *Set) applyEncoded(store kv.Store, encoded []byte) (any, error) {
 	command, err := decodeCommand(encoded)
 	if err != nil {
 		return nil, err
@@ -107,11 +115,13 @@ func (s *Set) Apply(store kv.Store, encoded []byte) (any, error) {
 
 // ApplyVoters is Ledger.ApplyVoters for every task.
 func (s *Set) ApplyVoters(store kv.Store, voters []uint64) error {
-	err := s.defaultLedger.ApplyVoters(store, voters)
-	for _, task := range s.list.Tasks {
-		err = errors.Join(err, s.named[task.Number].ApplyVoters(GetKeyPrefix(task.Number).WrapStore(store), voters))
-	}
-	return err
+	return s.runChecked(store, func() error {
+		err := s.defaultLedger.ApplyVoters(store, voters)
+		for _, task := range s.list.Tasks {
+			err = errors.Join(err, s.named[task.Number].ApplyVoters(GetKeyPrefix(task.Number).WrapStore(store), voters))
+		}
+		return err
+	})
 }
 
 func (s *Set) addTask(store kv.Store, task *ledgerpb.NamedTask) error {

@@ -16,7 +16,8 @@ func (get getterFunc) Get(key []byte) ([]byte, error) { return get(key) }
 
 func TestObservationOfADiscardedStoreHasNoCount(t *testing.T) {
 	machine, store := newStateMachine(&replay.Machine{}), kv.NewMemory()
-	create := &ledgerpb.CreateTask{Task: &ledgerpb.Task{}, Catalog: &ledgerpb.Catalog{}, Counters: ledger.Counters{Accepted: 7}.Encode()}
+	counters := ledger.Counters{Accepted: 7, Applied: 7}
+	create := &ledgerpb.CreateTask{Task: &ledgerpb.Task{}, Catalog: &ledgerpb.Catalog{}, Counters: counters.Encode()}
 	command, err := ledger.EncodeCommand(&ledgerpb.Command{Kind: &ledgerpb.Command_CreateTask{CreateTask: create}})
 	require.NoError(t, err)
 	_, err = machine.Apply(store, command)

@@ -1,0 +1,5 @@
+//go:build invariants || race
+
+package ledger
+
+func init() { checksInvariants = true }
