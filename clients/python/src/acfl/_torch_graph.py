@@ -16,9 +16,11 @@ from acfl._graph import (
     name_items,
 )
 from acfl._torch_losses import (
+    CONSTANT_PARAMETER_VALUE,
     LossFunction,
     MetricsFunction,
     call_loss_function,
+    sum_metric,
     use_evaluation_mode,
 )
 from acfl._torch_state import find_aliases, get_tensors, use_training_mode
@@ -136,10 +138,22 @@ class _Passes(torch.nn.Module):
         return outputs
 
     def compute_metrics(self, inputs: Tensors) -> Tensors:
+        from torch.fx.experimental.symbolic_shapes import statically_known_true
+
         outputs = self.compute_loss(inputs)
+        # As in find_examples, only padding has the loss 0 under constant parameters too.
+        constants = {
+            name: torch.full_like(inputs[name], CONSTANT_PARAMETER_VALUE)
+            for name in self.parameter_names
+        }
+        constant_losses = self._call_function(self._compute_losses, inputs | constants)
+        losses = self._call_function(self._compute_losses, inputs)
+        # Losses of an unknown number are a selection, which has no padding.
+        is_example = torch.ones_like(losses, dtype=torch.bool)
+        if statically_known_true(losses.numel() == constant_losses.numel()):
+            is_example = (losses != 0) | (constant_losses.abs() > 0)
         for name, values in self._call_function(self._metrics_function, inputs).items():
-            count = torch.ones_like(values, dtype=torch.float32).sum()
-            outputs[METRIC_PREFIX + name] = torch.stack([values.float().sum(), count])
+            outputs[METRIC_PREFIX + name] = sum_metric(values, is_example, statically_known_true)
         return outputs
 
     def forward(self, function: Callable[[Any, Any], Any], batch: Any) -> Any:

@@ -18,7 +18,7 @@ LossFunction = Callable[[Any, Any], torch.Tensor]
 """Maps (module, batch) to a tensor with one loss per example, as reduction="none" gives."""
 
 MetricsFunction = Callable[[Any, Any], Mapping[str, torch.Tensor]]
-"""Maps (module, batch) to one value per example for each metric, without padding."""
+"""Maps (module, batch) to one value per example for each metric, in the order of the losses."""
 
 # A model whose parameters all have this value predicts nothing. Zero would make norms divide by 0.
 CONSTANT_PARAMETER_VALUE = 1e-3
@@ -37,17 +37,52 @@ def compute_losses(
     parameters, where only padding keeps the loss 0.
     """
     for batch in batches:
-        # loss_function can remove an item, such as the labels.
-        is_mutable = type(batch) in _MUTABLE_CONTAINER_TYPES or isinstance(batch, UserDict)
-        original_batch = copy.copy(batch) if is_mutable else batch
+        original_batch = _copy_batch(batch)
         losses = call_loss_function(module, loss_function, batch)
         example_count = int(losses.count_nonzero())
         if example_count < losses.numel():
-            with torch.no_grad(), use_evaluation_mode(module), _use_constant_parameters(module):
-                constant_model_losses = loss_function(module, original_batch)
+            constant_model_losses = _compute_constant_losses(module, loss_function, original_batch)
             example_count = max(example_count, int((constant_model_losses.abs() > 0).sum()))
         if example_count > 0:
             yield losses, example_count
+
+
+def _copy_batch(batch: Any) -> Any:
+    """Return a batch for a function that can remove an item, such as the labels."""
+    is_mutable = type(batch) in _MUTABLE_CONTAINER_TYPES or isinstance(batch, UserDict)
+    return copy.copy(batch) if is_mutable else batch
+
+
+def _compute_constant_losses(
+    module: torch.nn.Module, loss_function: LossFunction, batch: Any
+) -> torch.Tensor:
+    with torch.no_grad(), use_evaluation_mode(module), _use_constant_parameters(module):
+        return loss_function(module, batch)
+
+
+def find_examples(module: torch.nn.Module, loss_function: LossFunction, batch: Any) -> torch.Tensor:
+    """Return whether each loss of batch is that of an example, and not of padding."""
+    is_example = call_loss_function(module, loss_function, _copy_batch(batch)) != 0
+    if not is_example.all():
+        is_example |= _compute_constant_losses(module, loss_function, _copy_batch(batch)).abs() > 0
+    return is_example
+
+
+def sum_metric(
+    values: torch.Tensor, is_example: torch.Tensor, is_true: Callable[[Any], bool] = bool
+) -> torch.Tensor:
+    """Return the sum and the count of values, without padding if there is one for each loss.
+
+    is_true evaluates a comparison of sizes, which are symbolic while a graph is traced.
+    """
+    is_counted = torch.ones_like(values, dtype=torch.bool)
+    sizes = [(values.numel(), is_example.numel())]
+    if values.ndim == is_example.ndim:
+        sizes += zip(values.shape, is_example.shape, strict=True)
+    if all(is_true(left == right) for left, right in sizes):
+        is_counted = is_example.reshape(values.shape).to(values.device)
+    total = torch.where(is_counted, values.float(), 0.0).sum()
+    return torch.stack([total, is_counted.float().sum()])
 
 
 def call_loss_function(

@@ -27,6 +27,8 @@ from acfl._torch_losses import (
     call_loss_function,
     compute_losses,
     compute_mean_gradient,
+    find_examples,
+    sum_metric,
     use_evaluation_mode,
 )
 from acfl._torch_state import (
@@ -251,9 +253,11 @@ class TorchLearner(BatchLearner):
             return metrics
         with self._use_model(parameters):
             for batch in self._held_out_batches:
+                is_example = find_examples(self._module, self._loss_function, batch)
                 for name, values in self._metrics_function(self._module, batch).items():
                     total, count = metrics.get(name, (0.0, 0))
-                    metrics[name] = total + values.float().sum().item(), count + values.numel()
+                    added_total, added_count = sum_metric(values, is_example).tolist()
+                    metrics[name] = total + added_total, count + round(added_count)
         return metrics
 
     def _compute_mean_losses(
