@@ -971,7 +971,7 @@ components:
     MetricSummary:
       type: object
       properties:
-        mean: {type: number, description: Each client has the same weight}
+        mean: {type: number, description: "Each client has the same weight, however often it reports"}
         standard_error: {type: number}
         client_count: {type: integer, description: The clients that mean represents}
     MetricDefinition:

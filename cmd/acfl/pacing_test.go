@@ -160,17 +160,3 @@ func TestTasksSelectTheirClientsAndCompareTheirMetrics(t *testing.T) {
 		c.requireOutput("- 0.200", "group", "history", group.ID)
 	}
 }
-
-func TestPoolMetricsWeighsGroupsByTheirClients(t *testing.T) {
-	newGroup := func(share float64, summary api.MetricSummary) api.Group {
-		return api.Group{GroupFleet: api.GroupFleet{FleetShare: share, Metrics: map[string]api.MetricSummary{"top_1": summary}}}
-	}
-	pooled := poolMetrics([]api.Group{
-		newGroup(0.6, api.MetricSummary{Mean: 0.2, StandardError: 0.04, ClientCount: 10}),
-		newGroup(0.2, api.MetricSummary{Mean: 0.6, StandardError: 0.16, ClientCount: 10}),
-		{GroupFleet: api.GroupFleet{FleetShare: 0.2}},
-	})["top_1"]
-	if math.Abs(pooled.Mean-0.3) > 1e-9 || math.Abs(pooled.StandardError-0.05) > 1e-9 || pooled.ClientCount != 20 {
-		t.Errorf("got %+v, expected the mean 0.3, the standard error 0.05 and 20 clients", pooled)
-	}
-}

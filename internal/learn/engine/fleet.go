@@ -29,7 +29,7 @@ func (e *Epoch) recordSize(seed *grouping.Seed, state *check.State) {
 func (e *Epoch) recordMetrics(state *check.State, report check.Report) {
 	var decoded metric.Report
 	if json.Unmarshal(report.Metrics, &decoded) == nil {
-		state.Metrics = state.Metrics.AddReport(report.Client, decoded, e.previous.Pool.GetConfig().MinReleaseClients)
+		state.Metrics = state.Metrics.AddReport(report.Client, decoded, e.previous.Pool.GetConfig().MinReleaseClients, e.taskTime)
 	}
 }
 

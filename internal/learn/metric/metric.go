@@ -3,13 +3,13 @@
 // A mean changes only by a batch of min_release_clients distinct clients, which have equal weights and values within the
 // declared range. So no reading of it, and no difference of two, is one client's value, and one client moves it by at most
 // that share of the range. Until then the values wait in rows, which no route shows and an erasure deletes.
+// A declared metric counts each client once (period.go), and a failure counts for each round.
 // A change of the settings restarts the means, so the arms of an A/B test keep nothing of the task that they copy.
 package metric
 
 //go:generate protoc --proto_path=../../.. --go_out=../../.. --go_opt=paths=source_relative internal/learn/metric/state.proto
 
 import (
-	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxReportCount bounds the reports that a mean remembers. A smaller group remembers one for each of its clients.
+	// maxReportCount bounds the reports that a share of failures remembers. A smaller group remembers one for each of its clients.
 	maxReportCount = 2000
 	// maskBitCount estimates a count of clients up to maxReportCount within 2%.
 	maskBitCount = 2048
@@ -36,30 +36,34 @@ type Report struct {
 	Failure api.FailureReason  `json:"failure,omitempty"`
 }
 
-// AddReport returns the state after the report of client. It modifies the receiver, which may be nil.
-func (s *State) AddReport(client uint64, report Report, minClientCount int) *State {
+// AddReport returns the state after the report of client at task time now. It modifies the receiver, which may be nil.
+func (s *State) AddReport(client uint64, report Report, minClientCount int, now float64) *State {
 	if s == nil || report.SettingsVersion > s.SettingsVersion {
 		s = &State{SettingsVersion: report.SettingsVersion, ClientMask: make([]byte, maskBitCount/8)}
 	} else if report.SettingsVersion < s.SettingsVersion {
 		return s
 	}
 	s.ClientMask[client%maskBitCount/8] |= 1 << (client % 8)
-	values := map[string]float64{}
-	for _, reason := range api.ListFailureReasons() {
-		values[failurePrefix+string(reason)] = 0
-	}
-	if maps.Copy(values, report.Values); report.Failure != "" {
-		values[failurePrefix+string(report.Failure)] = 1
-	}
 	maxCount := min(s.estimateClientCount(), maxReportCount)
-	for _, name := range slices.Sorted(maps.Keys(values)) {
-		index := slices.IndexFunc(s.Means, func(mean *Mean) bool { return mean.Name == name })
-		if index < 0 {
-			index, s.Means = len(s.Means), append(s.Means, &Mean{Name: name})
+	for _, reason := range api.ListFailureReasons() {
+		row := &Row{Client: client}
+		if report.Failure == reason {
+			row.Value = 1
 		}
-		s.Means[index].addRow(&Row{Client: client, Value: values[name]}, minClientCount, maxCount)
+		s.ensureMean(failurePrefix+string(reason)).addRunningRow(row, minClientCount, maxCount)
+	}
+	if len(report.Values) > 0 {
+		s.addValues(client, report.Values, minClientCount, now)
 	}
 	return s
+}
+
+func (s *State) ensureMean(name string) *Mean {
+	index := slices.IndexFunc(s.Means, func(mean *Mean) bool { return mean.Name == name })
+	if index < 0 {
+		index, s.Means = len(s.Means), append(s.Means, &Mean{Name: name})
+	}
+	return s.Means[index]
 }
 
 // estimateClientCount returns the number of distinct clients that have reported, by linear counting. It can be infinite.
@@ -71,32 +75,44 @@ func (s *State) estimateClientCount() float64 {
 	return math.Round(-maskBitCount * math.Log1p(-float64(setCount)/maskBitCount))
 }
 
-func (m *Mean) addRow(row *Row, minClientCount int, maxCount float64) {
+// addRunningRow lets earlier rows decay, so that the mean remembers maxCount.
+func (m *Mean) addRunningRow(row *Row, minClientCount int, maxCount float64) {
 	m.deleteRow(row.Client)
-	if m.Rows = append(m.Rows, row); len(m.Rows) < minClientCount {
-		return
+	if m.Rows = append(m.Rows, row); len(m.Rows) >= minClientCount {
+		m.Count = max(min(m.Count, maxCount-float64(len(m.Rows))), 0)
+		m.addToSums(m.Rows)
+		m.Rows = nil
 	}
-	m.Count = max(min(m.Count, maxCount-float64(len(m.Rows))), 0)
-	for _, row := range m.Rows {
-		m.Count++
-		deviation := row.Value - m.Value
-		m.Value += deviation / m.Count
-		m.Variance = (1 - 1/m.Count) * (m.Variance + deviation*deviation/m.Count)
-	}
-	m.Rows = nil
 }
 
+func (m *Mean) addToSums(rows []*Row) {
+	for _, row := range rows {
+		weight := 1 + row.ExcessWeight
+		m.Count, m.ExcessSquaredWeight = m.Count+weight, m.ExcessSquaredWeight+weight*row.ExcessWeight
+		share, deviation := weight/m.Count, row.Value-m.Value
+		m.Value += share * deviation
+		m.Variance = (1 - share) * (m.Variance + share*deviation*deviation)
+	}
+}
+
+// deleteRow accepts a nil receiver.
 func (m *Mean) deleteRow(client uint64) {
-	m.Rows = slices.DeleteFunc(m.Rows, func(row *Row) bool { return row.Client == client })
+	if m != nil {
+		m.Rows = slices.DeleteFunc(m.Rows, func(row *Row) bool { return row.Client == client })
+		m.Next.deleteRow(client)
+	}
 }
 
-// EraseClient deletes the rows and the bit of client. The receiver may be nil.
+// EraseClient deletes the rows, the bit and the hashes of client. The receiver may be nil.
 func (s *State) EraseClient(client uint64) {
 	for _, mean := range s.GetMeans() {
 		mean.deleteRow(client)
 	}
 	if s != nil {
 		s.ClientMask[client%maskBitCount/8] &^= 1 << (client % 8)
+		s.Clients.deleteClient(client)
+		s.NextClients.deleteClient(client)
+		s.RecentClients.deleteClient(client)
 	}
 }
 
@@ -107,8 +123,11 @@ func (s *State) Summarize(settingsVersion uint64) (map[string]api.MetricSummary,
 		switch reason, isFailure := strings.CutPrefix(mean.Name, failurePrefix); {
 		case s.SettingsVersion != settingsVersion || mean.Count == 0:
 		case !isFailure:
-			standardError := math.Sqrt(mean.Variance / max(mean.Count-1, 1))
-			summaries[mean.Name] = api.MetricSummary{Mean: mean.Value, StandardError: standardError, ClientCount: uint64(mean.Count)}
+			// The weights leave the precision of this many equal ones.
+			effectiveCount := mean.Count * mean.Count / (mean.Count + mean.ExcessSquaredWeight)
+			summaries[mean.Name] = api.MetricSummary{
+				Mean: mean.Value, StandardError: math.Sqrt(mean.Variance / max(effectiveCount-1, 1)), ClientCount: uint64(math.Round(mean.Count)),
+			}
 		case mean.Value >= 0.5/maxReportCount: // A lower share has decayed below that of any single report.
 			failureShares[api.FailureReason(reason)] = mean.Value
 		}

@@ -28,7 +28,7 @@ func TestMeanChangesOnlyWithEnoughClientsAndBoundsEachOne(t *testing.T) {
 		if random.IntN(10) == 0 {
 			client, value = 1+random.Uint64N(30), 0
 		}
-		state, clients[client] = state.AddReport(client, newReport(value), minClientCount), true
+		state, clients[client] = state.AddReport(client, newReport(value), minClientCount, 0), true
 		summary := getSummary(state)
 		if summary != previous && len(clients) < minClientCount || summary.Mean > 1.5/minClientCount || summary.ClientCount > 31 {
 			t.Fatalf("%+v became %+v after the reports of %d clients", previous, summary, len(clients))
@@ -50,7 +50,7 @@ func TestStandardErrorCountsClientsAndNotReports(t *testing.T) {
 		}
 		var state *State
 		for index := range 10 * clientCount {
-			state = state.AddReport(clients[index%clientCount], newReport(float64(index%2)), minClientCount)
+			state = state.AddReport(clients[index%clientCount], newReport(float64(index%2)), minClientCount, 0)
 		}
 		summary, expected := getSummary(state), 0.5/math.Sqrt(float64(clientCount))
 		if math.Abs(summary.Mean-0.5) > 0.01 || math.Abs(summary.StandardError/expected-1) > 0.05 {
@@ -60,12 +60,12 @@ func TestStandardErrorCountsClientsAndNotReports(t *testing.T) {
 }
 
 func TestErasureLeavesNothingOfAWaitingClient(t *testing.T) {
-	state := (*State)(nil).AddReport(7, Report{Values: map[string]float64{"top_1": 1}, Failure: api.FailureTraining}, minClientCount)
+	state := (*State)(nil).AddReport(7, Report{Values: map[string]float64{"top_1": 1}, Failure: api.FailureTraining}, minClientCount, 0)
 	if state.EraseClient(7); state.estimateClientCount() != 0 {
 		t.Error("the client's bit remains")
 	}
 	for client := range uint64(minClientCount) {
-		state = state.AddReport(client, newReport(0), minClientCount)
+		state = state.AddReport(client, newReport(0), minClientCount, 0)
 	}
 	if _, failures := state.Summarize(0); getSummary(state) != (api.MetricSummary{ClientCount: minClientCount}) || len(failures) > 0 {
 		t.Errorf("the state is %v, expected only the later clients", state)
@@ -73,11 +73,11 @@ func TestErasureLeavesNothingOfAWaitingClient(t *testing.T) {
 }
 
 func TestMeansDescribeOneVersionOfTheSettings(t *testing.T) {
-	state := (*State)(nil).AddReport(1, newReport(1), 1)
+	state := (*State)(nil).AddReport(1, newReport(1), 1, 0)
 	if summaries, _ := state.Summarize(9); len(summaries) > 0 {
 		t.Errorf("version 9 shows %v of version 0", summaries)
 	}
-	state = state.AddReport(2, Report{SettingsVersion: 9, Values: map[string]float64{"top_1": 0.25}}, 1).AddReport(3, newReport(1), 1)
+	state = state.AddReport(2, Report{SettingsVersion: 9, Values: map[string]float64{"top_1": 0.25}}, 1, 0).AddReport(3, newReport(1), 1, 0)
 	if summaries, _ := state.Summarize(9); summaries["top_1"] != (api.MetricSummary{Mean: 0.25, ClientCount: 1}) {
 		t.Errorf("version 9 shows %v, expected only its own report", summaries)
 	}

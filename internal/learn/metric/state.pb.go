@@ -26,8 +26,14 @@ type State struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	SettingsVersion uint64                 `protobuf:"varint,1,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// Each client that has reported sets one bit, which many others share.
-	ClientMask    []byte  `protobuf:"bytes,2,opt,name=client_mask,json=clientMask,proto3" json:"client_mask,omitempty"`
-	Means         []*Mean `protobuf:"bytes,3,rep,name=means,proto3" json:"means,omitempty"`
+	ClientMask []byte  `protobuf:"bytes,2,opt,name=client_mask,json=clientMask,proto3" json:"client_mask,omitempty"`
+	Means      []*Mean `protobuf:"bytes,3,rep,name=means,proto3" json:"means,omitempty"`
+	// The clients of the declared metrics' shown sums, and of their next ones, which began at task time next_started_at.
+	Clients       *Sample `protobuf:"bytes,4,opt,name=clients,proto3" json:"clients,omitempty"`
+	NextClients   *Sample `protobuf:"bytes,5,opt,name=next_clients,json=nextClients,proto3" json:"next_clients,omitempty"`
+	NextStartedAt float64 `protobuf:"fixed64,6,opt,name=next_started_at,json=nextStartedAt,proto3" json:"next_started_at,omitempty"`
+	// The first min_release_clients clients that have reported values since a shown sum last changed.
+	RecentClients *Sample `protobuf:"bytes,7,opt,name=recent_clients,json=recentClients,proto3" json:"recent_clients,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,23 +89,109 @@ func (x *State) GetMeans() []*Mean {
 	return nil
 }
 
-// Mean is the running mean of one metric.
+func (x *State) GetClients() *Sample {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *State) GetNextClients() *Sample {
+	if x != nil {
+		return x.NextClients
+	}
+	return nil
+}
+
+func (x *State) GetNextStartedAt() float64 {
+	if x != nil {
+		return x.NextStartedAt
+	}
+	return 0
+}
+
+func (x *State) GetRecentClients() *Sample {
+	if x != nil {
+		return x.RecentClients
+	}
+	return nil
+}
+
+// Sample has the lowest hashes of a set of clients, in increasing order.
+type Sample struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Hashes []uint32               `protobuf:"fixed32,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	// If not 0, the lowest hash that was left out.
+	Limit         uint32 `protobuf:"fixed32,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sample) Reset() {
+	*x = Sample{}
+	mi := &file_internal_learn_metric_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sample) ProtoMessage() {}
+
+func (x *Sample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_metric_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sample.ProtoReflect.Descriptor instead.
+func (*Sample) Descriptor() ([]byte, []int) {
+	return file_internal_learn_metric_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Sample) GetHashes() []uint32 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *Sample) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// Mean is the mean of one metric, or the running mean of one reason of failures.
 type Mean struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Value    float64                `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
 	Variance float64                `protobuf:"fixed64,3,opt,name=variance,proto3" json:"variance,omitempty"`
-	// The number of reports that value and variance remember.
+	// The number of reports that value and variance represent, which is the sum of their weights.
 	Count float64 `protobuf:"fixed64,4,opt,name=count,proto3" json:"count,omitempty"`
 	// The reports that wait for more clients. Each client has at most one row.
-	Rows          []*Row `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
+	Rows []*Row `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The sum of w * (w - 1) over the weights w.
+	ExcessSquaredWeight float64 `protobuf:"fixed64,6,opt,name=excess_squared_weight,json=excessSquaredWeight,proto3" json:"excess_squared_weight,omitempty"`
+	// The sums that will replace these, and the rows that wait only for them. It has no name.
+	Next          *Mean `protobuf:"bytes,7,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mean) Reset() {
 	*x = Mean{}
-	mi := &file_internal_learn_metric_state_proto_msgTypes[1]
+	mi := &file_internal_learn_metric_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +203,7 @@ func (x *Mean) String() string {
 func (*Mean) ProtoMessage() {}
 
 func (x *Mean) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_metric_state_proto_msgTypes[1]
+	mi := &file_internal_learn_metric_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +216,7 @@ func (x *Mean) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mean.ProtoReflect.Descriptor instead.
 func (*Mean) Descriptor() ([]byte, []int) {
-	return file_internal_learn_metric_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_metric_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Mean) GetName() string {
@@ -162,17 +254,34 @@ func (x *Mean) GetRows() []*Row {
 	return nil
 }
 
+func (x *Mean) GetExcessSquaredWeight() float64 {
+	if x != nil {
+		return x.ExcessSquaredWeight
+	}
+	return 0
+}
+
+func (x *Mean) GetNext() *Mean {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 type Row struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
-	Value         float64                `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Client uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	Value  float64                `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
+	// The number of further clients that the row represents, and that in the next sums if it waits for both.
+	ExcessWeight     float64 `protobuf:"fixed64,3,opt,name=excess_weight,json=excessWeight,proto3" json:"excess_weight,omitempty"`
+	NextExcessWeight float64 `protobuf:"fixed64,4,opt,name=next_excess_weight,json=nextExcessWeight,proto3" json:"next_excess_weight,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_learn_metric_state_proto_msgTypes[2]
+	mi := &file_internal_learn_metric_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +293,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_metric_state_proto_msgTypes[2]
+	mi := &file_internal_learn_metric_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +306,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_learn_metric_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_metric_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Row) GetClient() uint64 {
@@ -214,25 +323,50 @@ func (x *Row) GetValue() float64 {
 	return 0
 }
 
+func (x *Row) GetExcessWeight() float64 {
+	if x != nil {
+		return x.ExcessWeight
+	}
+	return 0
+}
+
+func (x *Row) GetNextExcessWeight() float64 {
+	if x != nil {
+		return x.NextExcessWeight
+	}
+	return 0
+}
+
 var File_internal_learn_metric_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_metric_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/learn/metric/state.proto\x12\vacfl.metric\"|\n" +
+	"!internal/learn/metric/state.proto\x12\vacfl.metric\"\xc7\x02\n" +
 	"\x05State\x12)\n" +
 	"\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
 	"\vclient_mask\x18\x02 \x01(\fR\n" +
 	"clientMask\x12'\n" +
-	"\x05means\x18\x03 \x03(\v2\x11.acfl.metric.MeanR\x05means\"\x88\x01\n" +
+	"\x05means\x18\x03 \x03(\v2\x11.acfl.metric.MeanR\x05means\x12-\n" +
+	"\aclients\x18\x04 \x01(\v2\x13.acfl.metric.SampleR\aclients\x126\n" +
+	"\fnext_clients\x18\x05 \x01(\v2\x13.acfl.metric.SampleR\vnextClients\x12&\n" +
+	"\x0fnext_started_at\x18\x06 \x01(\x01R\rnextStartedAt\x12:\n" +
+	"\x0erecent_clients\x18\a \x01(\v2\x13.acfl.metric.SampleR\rrecentClients\"6\n" +
+	"\x06Sample\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\aR\x06hashes\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\aR\x05limit\"\xe3\x01\n" +
 	"\x04Mean\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value\x12\x1a\n" +
 	"\bvariance\x18\x03 \x01(\x01R\bvariance\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\x01R\x05count\x12$\n" +
-	"\x04rows\x18\x05 \x03(\v2\x10.acfl.metric.RowR\x04rows\"3\n" +
+	"\x04rows\x18\x05 \x03(\v2\x10.acfl.metric.RowR\x04rows\x122\n" +
+	"\x15excess_squared_weight\x18\x06 \x01(\x01R\x13excessSquaredWeight\x12%\n" +
+	"\x04next\x18\a \x01(\v2\x11.acfl.metric.MeanR\x04next\"\x86\x01\n" +
 	"\x03Row\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05valueB,Z*github.com/acfl/acfl/internal/learn/metricb\x06proto3"
+	"\x05value\x18\x02 \x01(\x01R\x05value\x12#\n" +
+	"\rexcess_weight\x18\x03 \x01(\x01R\fexcessWeight\x12,\n" +
+	"\x12next_excess_weight\x18\x04 \x01(\x01R\x10nextExcessWeightB,Z*github.com/acfl/acfl/internal/learn/metricb\x06proto3"
 
 var (
 	file_internal_learn_metric_state_proto_rawDescOnce sync.Once
@@ -246,20 +380,25 @@ func file_internal_learn_metric_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_metric_state_proto_rawDescData
 }
 
-var file_internal_learn_metric_state_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_learn_metric_state_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_learn_metric_state_proto_goTypes = []any{
-	(*State)(nil), // 0: acfl.metric.State
-	(*Mean)(nil),  // 1: acfl.metric.Mean
-	(*Row)(nil),   // 2: acfl.metric.Row
+	(*State)(nil),  // 0: acfl.metric.State
+	(*Sample)(nil), // 1: acfl.metric.Sample
+	(*Mean)(nil),   // 2: acfl.metric.Mean
+	(*Row)(nil),    // 3: acfl.metric.Row
 }
 var file_internal_learn_metric_state_proto_depIdxs = []int32{
-	1, // 0: acfl.metric.State.means:type_name -> acfl.metric.Mean
-	2, // 1: acfl.metric.Mean.rows:type_name -> acfl.metric.Row
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: acfl.metric.State.means:type_name -> acfl.metric.Mean
+	1, // 1: acfl.metric.State.clients:type_name -> acfl.metric.Sample
+	1, // 2: acfl.metric.State.next_clients:type_name -> acfl.metric.Sample
+	1, // 3: acfl.metric.State.recent_clients:type_name -> acfl.metric.Sample
+	3, // 4: acfl.metric.Mean.rows:type_name -> acfl.metric.Row
+	2, // 5: acfl.metric.Mean.next:type_name -> acfl.metric.Mean
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_metric_state_proto_init() }
@@ -273,7 +412,7 @@ func file_internal_learn_metric_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_metric_state_proto_rawDesc), len(file_internal_learn_metric_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

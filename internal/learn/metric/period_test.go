@@ -1,0 +1,79 @@
+package metric
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// A fifth of the clients sends 70% of the reports, and has another value.
+func TestMeanIsOverClientsWhateverTheirRates(t *testing.T) {
+	for _, clientCount := range []int{300, 20_000} {
+		random := rand.New(rand.NewPCG(1, 3))
+		state := &State{}
+		const reportsPerClientAndDay, dayCount = 12, 3
+		for index := range reportsPerClientAndDay * dayCount * clientCount {
+			client, value := random.IntN(clientCount/5), 0.8
+			if random.Float64() >= 0.7 {
+				client, value = clientCount/5+random.IntN(clientCount*4/5), 0.2
+			}
+			now := float64(index) / float64(reportsPerClientAndDay*clientCount) * periodSeconds
+			state.addValues(rand.NewPCG(uint64(client), 0).Uint64(), newReport(value).Values, minClientCount, now)
+			if index%clientCount != 0 || now < periodSeconds {
+				continue
+			}
+			summary := getSummary(state)
+			require.True(t, math.Abs(summary.Mean-0.32) < 0.025 && math.Abs(float64(summary.ClientCount)/float64(clientCount)-1) < 0.12,
+				"%d clients have %+v after %.0f s, expected the mean 0.32", clientCount, summary, now)
+		}
+		require.True(t, proto.Size(state) < 10_000, "the state of %d clients has %d bytes", clientCount, proto.Size(state))
+	}
+}
+
+func TestEarlierReportsLeaveOnceTheirClientsReturnOrAfterTwoPeriods(t *testing.T) {
+	for _, test := range []struct {
+		firstCount, laterCount uint64
+		laterTimes             []float64
+	}{{7, 7, []float64{1}}, {200, 200, []float64{1}}, {200, 50, []float64{periodSeconds, 2 * periodSeconds}}} {
+		var state *State
+		for client := range test.firstCount {
+			state = state.AddReport(client, newReport(0.5), minClientCount, 0)
+		}
+		for _, now := range test.laterTimes {
+			for client := range test.laterCount {
+				state = state.AddReport(client, newReport(0.125), minClientCount, now)
+			}
+		}
+		summary := getSummary(state)
+		require.True(t, summary.Mean == 0.125 && summary.ClientCount+minClientCount > test.laterCount, "%+v ends with %+v", test, summary)
+	}
+}
+
+// Each report has its own power of 2, so a sum shows which reports it has. Reports that every reading has together are one batch.
+func TestNoCombinationOfReadingsIsolatesAReport(t *testing.T) {
+	for seed := range uint64(200) {
+		random, clientCount := rand.New(rand.NewPCG(seed, 4)), 5+seed%12
+		var state *State
+		var readingsByReport [40]uint64
+		for index := range readingsByReport {
+			now := float64(index) * float64(seed%5) * periodSeconds / 20
+			state = state.AddReport(random.Uint64N(clientCount), newReport(math.Ldexp(1, index)), minClientCount, now)
+			summary := getSummary(state)
+			sum := uint64(math.Round(summary.Mean * float64(summary.ClientCount)))
+			for report := range readingsByReport {
+				readingsByReport[report] |= sum >> report & 1 << index
+			}
+		}
+		batchSizes := map[uint64]int{}
+		for _, readings := range readingsByReport {
+			batchSizes[readings]++
+		}
+		for readings, size := range batchSizes {
+			require.True(t, readings == 0 || size >= minClientCount, "seed %d: the readings isolate %d reports", seed, size)
+		}
+	}
+}
