@@ -13,13 +13,14 @@
 | `logcumsumexp`, `2 ** integers`, `max_norm` | | Refused by name |
 | A branch on more rows than the example has | | The check also runs at each row count up to 4,096 that violates an assumption of the trace |
 | A packed sequence raised a `TypeError` | | Every error of the tracer is a `ValueError` with its line |
+| A layer with two names failed the export, and kept the tracer's tensors | `functional_call` restored it twice | Each layer is listed once |
 | A node accepted outputs of any type | Only their names were checked | Declared types and shapes are compared |
 
 **The check.** Each distinct operator call of the trace is exported by itself, and compared on drawn floats of 7 scales and integers of 9 widths, including whether it fails. Integers that derive only from positions or masks keep their values.
 
 **Rejected.** Extreme inputs to the whole graph: a model amplifies rounding there, so correct graphs would be refused. A list of permitted operators would refuse working ones. `custom_translation_table` did not replace `Sigmoid`, and the check's absolute tolerance of 1e-4 hid that; the test of relative precision showed it.
 
-**Cost.** An export traces and converts once more. A sigmoid is four operators.
+**Cost.** An export traces and converts once more: 23 to 32% more CPU time for a small transformer, attention model and LSTM. A gradient step of the last two took 4 and 6% longer, in 300 alternating runs on a loaded machine.
 
 **Remaining.** The check samples, and uses the exporting machine's runtime. A graph that 0.4.0 exported keeps its errors, since a task's graph never changes.
 

@@ -150,3 +150,12 @@ def compute_packed_losses(module, batch):
 def test_export_refuses_what_differs_beyond_the_example(options, loss_function, message):
     with pytest.raises(ValueError, match=message):
         export_graph(nn.Embedding(5, 3, **options), loss_function, torch.tensor([[1, 2], [3, 4]]))
+
+
+def test_layer_with_two_names_is_exported_and_left_unchanged():
+    layer = nn.Linear(2, 2)
+    module, weight, batch = nn.Sequential(layer, nn.Tanh(), layer), layer.weight, torch.ones(3, 2)
+    content = export_graph(module, lambda module, batch: module(batch).square().sum(1), batch)
+    assert layer.weight is weight
+    loss = run_graph(acfl.Graph(content), Mode.LOSS, module, batch)["loss_sum"]
+    assert loss == pytest.approx(module(batch).square().sum().item(), rel=1e-5)

@@ -164,10 +164,13 @@ class _Passes(torch.nn.Module):
 
     def _call_function(self, function: Any, inputs: Tensors) -> Any:
         """Call function(module, batch), with the tensors of both taken from inputs."""
-        members = (
-            *self.named_parameters(remove_duplicate=False),
-            *self.named_buffers(remove_duplicate=False),
-        )
+        # functional_call would not restore a layer whose tensors it replaces under two names.
+        members = [
+            member
+            for prefix, layer in self.named_modules()
+            for list_members in (layer.named_parameters, layer.named_buffers)
+            for member in list_members(prefix, recurse=False, remove_duplicate=False)
+        ]
         state = {
             key: inputs[name]
             if (name := self._input_names.get(id(item)))
