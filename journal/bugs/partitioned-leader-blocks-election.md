@@ -12,7 +12,7 @@ execution in which the other answers were lost, which `models/recovery` covers; 
 
 **A second cause.** With 12 voters the test still failed in 4 of 60 runs, which first looked like split votes. A trace showed that each
 candidate got all votes, learned from one of them that the former leader had restarted, and gave up its term, as the fences require.
-So up to six terms failed, and [their backoff](split-votes-at-long-round-trips.md) took over 10 s. Pre-votes now carry the fences too, and 150 of 150 runs passed.
+So up to six terms failed, and [the backoff of that time](split-votes-at-long-round-trips.md) took over 10 s. Pre-votes now carry the fences too, and 150 of 150 runs passed.
 
 **Cost.** After 10 s without a leader the floor no longer covers two older images at once, which were not tolerated before either.
 

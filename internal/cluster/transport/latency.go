@@ -144,6 +144,16 @@ func (m *latencyMeter) getDistance() time.Duration {
 	return slices.Min(m.recent)
 }
 
+// GetMaxDistance returns the shortest recent round trip of the most distant reachable peer, or 0.
+func (t *Transport) GetMaxDistance() (distance time.Duration) {
+	for _, p := range *t.peers.Load() {
+		if p.hasState(peerUp) {
+			distance = max(distance, p.latency.getDistance())
+		}
+	}
+	return distance
+}
+
 // TakeRoundTrips returns an element for each peer that has answered a ping since the previous call.
 func (t *Transport) TakeRoundTrips() []RoundTrip {
 	var roundTrips []RoundTrip
