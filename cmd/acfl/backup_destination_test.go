@@ -155,6 +155,18 @@ func TestVerifiedDestinationRestores(t *testing.T) {
 	}
 }
 
+func TestEmptyClusterDeclaresNoTaskDeleted(t *testing.T) {
+	t.Parallel()
+	source, target, destination := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil), t.TempDir()
+	source.createNamedTask("emoji")
+	source.requireOutput("Verified", "backup", "--all-tasks", "--to", destination)
+	// Release 0.4.0 wrote no inventory.
+	require.NoError(t, os.Remove(filepath.Join(destination, "acfl.inventory")))
+	target.requireFailure("task_not_found", "backup", "--task", "emoji", "--to", destination)
+	target.requireOutput("restored", "restore", "--all-tasks", "--from", destination)
+	target.requireTaskNames("emoji")
+}
+
 func TestPruningKeepsLinksAndForeignFiles(t *testing.T) {
 	t.Parallel()
 	c, destination := startTestCluster(t, 1, nil), t.TempDir()

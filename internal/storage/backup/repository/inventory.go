@@ -159,12 +159,13 @@ func WriteInventory(
 	ctx context.Context, store objectstore.Store, requestedNames []string, listTasks func(context.Context) (api.TaskList, error),
 ) error {
 	contents, err := ReadContents(ctx, store)
-	// A new, empty cluster says nothing about the tasks of an earlier one.
-	if err != nil || len(requestedNames) == 0 && contents.inventory.Tasks == nil {
+	if err != nil {
 		return err
 	}
 	list, err := listTasks(ctx)
-	if err != nil {
+	// A new, empty cluster says nothing about the tasks of an earlier one.
+	hasModel := func(task api.TaskSummary) bool { return task.TaskID != "" }
+	if err != nil || contents.inventory.Tasks == nil && !slices.ContainsFunc(list.Tasks, hasModel) {
 		return err
 	}
 	next := inventory{formatVersion, map[string]inventoryEntry{}}
@@ -179,7 +180,7 @@ func WriteInventory(
 		}
 	}
 	for _, live := range list.Tasks {
-		if entry, isStored := next.Tasks[live.Name]; live.TaskID != "" && (isStored || slices.Contains(requestedNames, live.Name)) {
+		if entry, isStored := next.Tasks[live.Name]; hasModel(live) && (isStored || slices.Contains(requestedNames, live.Name)) {
 			next.Tasks[live.Name] = inventoryEntry{Series{live.TaskID, live.OriginID}, list.ClusterID, entry.BackupIDs}
 		}
 	}
