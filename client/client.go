@@ -225,8 +225,7 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, mode checkInM
 	}
 	// The cluster's number is the higher one if this client was reinstalled.
 	assignment.Sequence = max(c.state.LastSequence, assignment.LastSequence) + 1
-	// A node of release 0.3 names no entry, and a rollback after its upgrade must reach the model.
-	assignment.Entry = cmp.Or(getOpaqueHeader(header, api.HeaderEntry, api.MaxEntryBytes), api.FormatEntry(assignment.Group, assignment.Version, 0))
+	assignment.Entry = cmp.Or(getOpaqueHeader(header, api.HeaderEntry, api.MaxEntryBytes), inferEntry(header))
 	assignment.headEntry = cmp.Or(getOpaqueHeader(header, api.HeaderHeadEntry, api.MaxEntryBytes), assignment.Entry)
 	if path := header.Get(api.HeaderHeadURL); mode.isDeciding && path != "" {
 		// A head that cannot be downloaded is no candidate.
@@ -246,6 +245,16 @@ func (c *Client) checkIn(ctx context.Context, signature []float32, mode checkInM
 	assignment.metricsTicket = getOpaqueHeader(header, api.HeaderMetricsTicket, api.MaxInvitationBytes)
 	assignment.Ticket, assignment.ClientConfig = header.Get(api.HeaderTicket), slices.Clone(c.cluster.task.Load().ClientConfig)
 	return assignment, header, nil
+}
+
+// inferEntry names the offer of a node of release 0.3, which sends no entry, so that a rollback after its upgrade withdraws it.
+func inferEntry(header http.Header) string {
+	group := cmp.Or(header.Get(api.HeaderModelGroup), header.Get(api.HeaderGroup))
+	entry := group + "." + cmp.Or(header.Get("Acfl-Model-Version"), header.Get(api.HeaderVersion)) + ".0"
+	if group == "0" || len(entry) > api.MaxEntryBytes {
+		return api.InitialEntry
+	}
+	return entry
 }
 
 // sendCheckIn repeats a check-in whose training URL has expired, each time with a new retry timeout. The next check-in names the

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	entries "github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -22,16 +23,28 @@ func init() {
 // checkOfferWithoutEntry requires that a model of a node of release 0.3 is stored under an entry that a rollback can withdraw.
 func checkOfferWithoutEntry(_ *testing.T, d *device) {
 	g := newRegistry(d)
-	const group, version = 7, 1 << 40
-	g.offerModel("2", api.HeaderEntry, "", api.HeaderGroup, strconv.Itoa(group), api.HeaderVersion, strconv.Itoa(version))
-	g.requireDecision("served", 2, 0, 2)
-	g.killDriver()
-	g.clearAttempts()
-	g.requireDecision("fine_tuned", 3, 1, 3, 3)
-	g.requireCheckInHeader(api.HeaderIncumbent, api.FormatEntry(group, version, 0))
-	g.clearAttempts()
-	g.requireDecision("incumbent", 3, 0, 3)
-	g.requireCheckInHeader(api.HeaderIncumbent, api.FormatEntry(group, version, 0))
+	const group, version = 27, 1<<40 + 11
+	for index, step := range []struct {
+		headers  []string
+		expected entries.ID
+	}{
+		{nil, entries.ID{Group: group, Version: version}},
+		{[]string{api.HeaderModelGroup, "12"}, entries.ID{Group: 12, Version: version}},
+		{[]string{api.HeaderModelGroup, "12", "Acfl-Model-Version", "26"}, entries.ID{Group: 12, Version: 26}},
+		{[]string{api.HeaderModelGroup, "0"}, entries.ID{}},
+	} {
+		offset := float64(2 * (index + 1))
+		g.offerModel(fmt.Sprint(offset), append(step.headers,
+			api.HeaderEntry, "", api.HeaderGroup, strconv.Itoa(group), api.HeaderVersion, strconv.Itoa(version))...)
+		g.requireDecision("served", offset, 0, offset)
+		g.killDriver()
+		g.clearAttempts()
+		g.requireDecision("fine_tuned", offset+1, 1, offset+1, offset+1)
+		g.requireCheckInHeader(api.HeaderIncumbent, step.expected.String())
+		g.clearAttempts()
+		g.requireDecision("incumbent", offset+1, 0, offset+1)
+		g.requireCheckInHeader(api.HeaderIncumbent, step.expected.String())
+	}
 }
 
 // checkWithdrawalBeforeExpiredURL withdraws the model only in replies whose training URL has expired. The last check-in of

@@ -10,6 +10,8 @@
 
 **Rejected.** Dropping such a model at the first reply that has an entry would withdraw it without a rollback, and could deploy a worse one. Asking before the resend would let a stored deferral delay the update until its ticket expires.
 
+**A wrong first fix.** It wrote the version in hexadecimal, as a manifest does, but a check-in's entry is decimal. The script passed whenever the version had no letter, which was two runs of three, and the scenario compared with the same wrong format. It now uses the node's own formatting, and covers substitutes.
+
 **Remaining.** A model that a library of 0.4.0 has already stored from a cluster of 0.3.1 cannot be told from a local one. It stays until the device rule replaces it.
 
 **Tests.** The conformance scenarios `offer_without_entry`, `withdrawal_before_expiry` and `withdrawal_with_pending_upload`. All four libraries failed each.

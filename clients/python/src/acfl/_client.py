@@ -18,7 +18,13 @@ import numpy as np
 from acfl._assignment import Assignment, Model
 from acfl._cache import CACHE_NAMES, Cache
 from acfl._cluster import Cluster
-from acfl._deployment import Deployment, copy_deployment, read_deployment, write_deployment
+from acfl._deployment import (
+    INITIAL_ENTRY,
+    Deployment,
+    copy_deployment,
+    read_deployment,
+    write_deployment,
+)
 from acfl._encoding import Encoding, Parameters, encode_signature
 from acfl._errors import AcflError, RefusedError, UnavailableError
 from acfl._evaluation import EvaluateFunction, EvaluationRequest, compute_loss
@@ -420,8 +426,6 @@ class Client:
         self, signature: Signature | None, is_deciding: bool, reply: httpx.Response
     ) -> Assignment:
         model, answer = self._parse_model(reply), Answer.from_reply(reply)
-        # A node of release 0.3 names no entry, and a rollback after its upgrade must find one.
-        default_entry = f"{model.group}.{model.version:016x}.00000000"
         base, training_path = model.parameters, None
         if paths := parse_model_paths(reply, "Acfl-Training-Url", 1):
             try:
@@ -437,7 +441,7 @@ class Client:
                 raise _TrainingModelExpiredError from refusal
         return Assignment(
             **vars(model),
-            entry=parse_token(reply, "Acfl-Entry", _MAX_ENTRY_BYTES) or default_entry,
+            entry=parse_token(reply, "Acfl-Entry", _MAX_ENTRY_BYTES) or _infer_entry(reply),
             ticket=reply.headers.get("Acfl-Ticket") or None,
             signature=signature,
             last_sequence=int(reply.headers["Acfl-Last-Sequence"]),
@@ -481,3 +485,10 @@ def _parse_answer(reply: httpx.Response) -> tuple[Answer, httpx.Response]:
     if reply.status_code == httpx.codes.NO_CONTENT:
         reply.read()
     return Answer.from_reply(reply), reply
+
+
+def _infer_entry(reply: httpx.Response) -> str:
+    """Name the offer of a node of release 0.3, so that a rollback after an upgrade reaches it."""
+    group = int(reply.headers.get("Acfl-Model-Group") or reply.headers["Acfl-Group"])
+    version = int(reply.headers.get("Acfl-Model-Version") or reply.headers["Acfl-Version"])
+    return f"{group}.{version}.0" if group else INITIAL_ENTRY

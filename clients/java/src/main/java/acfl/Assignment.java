@@ -1,7 +1,6 @@
 package acfl;
 
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 
@@ -21,17 +20,12 @@ public final class Assignment {
       boolean isIncumbentWithdrawn,
       boolean skipsLocal) {
     static Headers parseReply(Exchange reply) throws InvalidDataException {
-      Answer answer = Answer.parseReply(reply);
-      long version = reply.parseIntegerHeader("Acfl-Version");
       String entry = reply.getOpaqueHeader("Acfl-Entry", 64);
-      if (entry.isEmpty()) {
-        // A node of release 0.3 names no entry, and a rollback after its upgrade must reach the model.
-        entry = String.format(Locale.ROOT, "%d.%016x.00000000", answer.group(), version);
-      }
+      entry = entry.isEmpty() ? inferEntry(reply) : entry;
       String headEntry = reply.getOpaqueHeader("Acfl-Head-Entry", 64);
       return new Headers(
-          answer,
-          version,
+          Answer.parseReply(reply),
+          reply.parseIntegerHeader("Acfl-Version"),
           reply.getHeader("Acfl-Ticket"),
           reply.parseIntegerHeader("Acfl-Last-Sequence"),
           reply.parseIntegerHeader("Acfl-Settings-Version"),
@@ -41,6 +35,13 @@ public final class Assignment {
           reply.getOpaqueHeader("Acfl-Metrics-Ticket", 128),
           reply.getHeader("Acfl-Withdrawn").equals("1"),
           reply.getHeader("Acfl-Skip-Local").equals("1"));
+    }
+
+    /** Names the offer of a node of release 0.3, so that a rollback after its upgrade withdraws it. */
+    private static String inferEntry(Exchange reply) throws InvalidDataException {
+      long group = reply.parseIntegerHeader(reply.getHeader("Acfl-Model-Group").isEmpty() ? "Acfl-Group" : "Acfl-Model-Group");
+      long version = reply.parseIntegerHeader(reply.getHeader("Acfl-Model-Version").isEmpty() ? "Acfl-Version" : "Acfl-Model-Version");
+      return group == 0 ? "0" : group + "." + version + ".0";
     }
 
     static Headers createWithoutReply(Answer answer, long version) {
