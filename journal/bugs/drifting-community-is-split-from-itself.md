@@ -13,3 +13,9 @@ A symmetric rule without memory would never split a nightly dialect whose data i
 **Cost.** If clients have new data in each round, a dialect that is found outside its hours gets its group in its next ones.
 
 **Tests.** `TestCommunityThatDriftsAsAWholeKeepsItsGroup`, `TestClientsThatDriftApartAreSplitOnceTheOthersReport`.
+
+## The centroid must then follow
+
+Without the split, the group's centroid stayed behind, since a spare won the drifted signatures. Its new models were therefore offered to clients that had not drifted:
+`TestOfferWithoutDeviceRuleIsNoWorseThanInitialModel` had errors of 1.13 and 1.43, against the initial model's 1.04.
+A test now resets a centroid that is further from the mean of the group's latest clients than they are. A client without the device rule gets no unchecked head that has moved away from it.

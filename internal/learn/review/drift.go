@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // When a whole community drifts, the clients that have reported since differ from the outdated signatures of the others,
@@ -58,3 +59,17 @@ func (s *outdatedSide) isConfirmed() bool { return len(s.confirmingClients) >= m
 
 // hasMoved reports whether the side's clients follow the others.
 func (s *outdatedSide) hasMoved() bool { return len(s.movedClients) >= minSideClients }
+
+// estimateDriftedCentroid returns the mean of group's latest clients if its centroid is further from that than they are, or nil.
+// The running mean would follow them only over its whole memory. Meanwhile it locates new models among clients that they do not suit.
+func (r *round) estimateDriftedCentroid(group *grouping.Seed) *grouping.Estimate {
+	members := getLatest(r.getSample(group.ID).members, quickTestClients)
+	if len(members) < r.config.GetMinTestClients() || group.GetState().Composite {
+		return nil
+	}
+	estimate := estimateMembers(members)
+	if float64(tensor.SquaredDistance(estimate.Centroid, group.GetCentroid())) <= estimate.SquaredRadius {
+		return nil
+	}
+	return estimate
+}

@@ -81,9 +81,11 @@ func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
 	if failed == nil && len(comparisons) > 0 && len(sample.members) <= quickTestClients && comparisons[0].ClientCount >= int(group.GetState().ConfirmedClients) {
 		// The running mean counts a client at each report, and so underrates a small group's noise.
 		intent.Estimate = estimateMembers(comparisons[0].listInside())
+	} else if failed == nil {
+		intent.Estimate = r.estimateDriftedCentroid(group)
 	}
 	// A group that has outgrown all its neighbors drops its boundaries, which theirs replace.
-	if len(intent.Fits)+len(group.GetState().Boundaries) > 0 || r.pool.IsAnchored(group) {
+	if len(intent.Fits)+len(group.GetState().Boundaries) > 0 || r.pool.IsAnchored(group) || intent.Estimate != nil {
 		r.intents = append(r.intents, intent)
 	}
 }
