@@ -10,7 +10,7 @@ Environment (see SETTINGS for the defaults):
   ACFL, ACFL_PORT     the binary of the nodes, and the first of 2 ports
   GENERATOR           the binary of the load generator (default ACFL)
   PHASES              NAME:SECONDS,...; NAME contains "zone" if zone c is down,
-                      and "starved" if STARVED_CORES applies
+                      "outage" if all nodes are, and "starved" if STARVED_CORES applies
   STARVED_CORES       NODE:CORES,...
   TEMPLATE_DIRECTORY  keeps the aged cluster (5 GB), from which later runs start
   OUTPUT_DIRECTORY    keeps the logs, the samples and the report, for summarize_zone_loss.py
@@ -269,10 +269,11 @@ def apply_phase(cluster: Cluster, name: str) -> None:
             if "starved" in name and node in starved_cores
             else float(SETTINGS["NODE_CORES"]),
         )
-    for node in ZONE_C:
-        if "zone" in name and node in cluster.processes:
+    for node in NODES:
+        is_down = "outage" in name or ("zone" in name and node in ZONE_C)
+        if is_down and node in cluster.processes:
             cluster.stop_nodes([node])
-        elif "zone" not in name and node not in cluster.processes:
+        elif not is_down and node not in cluster.processes:
             cluster.start_node(node)
 
 

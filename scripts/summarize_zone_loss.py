@@ -285,6 +285,7 @@ def main() -> None:
             for sample in samples
             if begin <= sample["second"] <= end and sample.get("metrics") and sample["node"] % 3
         ]
+        metrics = metrics or [collections.Counter()]
         versions = [sum_matching(metric, r"^acfl_(catalog_)?version(\{|$)") for metric in metrics]
         unapplied = max(
             sum_matching(metric, "^acfl_accepted_updates_total")

@@ -15,6 +15,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/serve/auth"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // captureHello returns the ClientHello of crypto/tls for that server name and those protocols.
@@ -215,4 +216,36 @@ func TestRetryAfterGrowsWithOverloadAndRecovers(t *testing.T) {
 			require.True(t, delay.drawSeconds(true) <= baseRetryAfterSeconds, "Retry-After stays long after the overload")
 		}
 	})
+}
+
+// Accepting and closing a connection takes about 2% of a small check-in's processor time. So the goodput falls with the load,
+// unless the kernel drops the excess.
+func TestOverloadedNodeAcceptsFewConnectionsThatItDoesNotServe(t *testing.T) {
+	const overloadMultiple, maxShedMultiple = 14, 5
+	hello := captureHello("acfl.example.com", "http/1.1")
+	var servedCount, shedCount atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		f := startQueue(t, 500, func() bool { return true })
+		var clients sync.WaitGroup
+		for range 1500 * overloadMultiple {
+			clientSide, serverSide := net.Pipe()
+			// A listener that is not accepting drops the connection, like a full backlog.
+			select {
+			case f.listener <- serverSide:
+				clients.Go(func() {
+					require.Value(clientSide.Write(hello))
+					if _, err := clientSide.Read(make([]byte, 1)); err == nil {
+						servedCount.Add(1)
+					}
+				})
+			default:
+			}
+			time.Sleep(maxHandshakeInterval / overloadMultiple)
+		}
+		clients.Wait()
+		shedCount.Store(f.shedCount.Load())
+	})
+	require.True(t, servedCount.Load() > 0, "no connection was served")
+	require.True(xfail.Mark(t), shedCount.Load() <= maxShedMultiple*servedCount.Load(),
+		"%d connections were accepted and closed, and %d served", shedCount.Load(), servedCount.Load())
 }

@@ -1,0 +1,44 @@
+package epoch
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/storetest"
+)
+
+// The same queue of large replies is in front of the echoes on a fast link and on a slow one.
+func TestProbeTellsABusyLinkFromASlowOne(t *testing.T) {
+	for bytesPerSecond, isSlow := range map[int]bool{1 << 20: false, 8 << 10: true} {
+		synctest.Test(t, func(t *testing.T) {
+			download, reply := transport.Method{Name: "download", Bulk: true}, make([]byte, bytesPerSecond/16)
+			c := storetest.StartCluster(t, 2, func(node *storetest.Node[*transport.Transport]) (*transport.Transport, error) {
+				node.Transport.Handle(methodEcho, handleEcho)
+				node.Transport.Handle(download, func(context.Context, uint64, []byte) ([]byte, error) { return reply, nil })
+				return node.Transport, nil
+			})
+			c.Network.LimitBandwidth([]string{storetest.FormatHost(2)}, []string{storetest.FormatHost(1)}, bytesPerSecond)
+			runner := &Runner{Options: Options{Transport: c.Nodes[1].Transport}}
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second+linkProbeTimeout)
+			var downloads sync.WaitGroup
+			defer downloads.Wait()
+			defer cancel()
+			for range 256 {
+				downloads.Go(func() {
+					for ctx.Err() == nil {
+						_, _ = runner.Transport.Call(ctx, 2, download, nil)
+					}
+				})
+			}
+			time.Sleep(5 * time.Second)
+			byteCount := runner.measureLink(ctx, 2, make([]byte, minProbeBytes))
+			require.True(t, byteCount < minProbeBytes/degradedLinkDivisor == isSlow,
+				"a probe counts %d of %d bytes on a busy link of %d bytes a second", byteCount, minProbeBytes, bytesPerSecond)
+		})
+	}
+}
