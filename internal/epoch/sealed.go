@@ -39,6 +39,8 @@ type sealedEpoch struct {
 	erasedClients []grouping.ClientKey
 	// changedBytes holds, for each seed, the size of the vectors that the epoch changes.
 	changedBytes map[uint64]int
+	// sumBytes is the size of one group's partial sum.
+	sumBytes int
 
 	// assignment is that of the last request of a leader to this node, or nil.
 	assignment atomic.Pointer[epochpb.Assignment]
@@ -133,7 +135,7 @@ func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (_ 
 			sealed.plan.HeldCountChanges[seed.Id] -= int(seed.HeldUpdateCount)
 		}
 	}
-	sealed.changedBytes = sealed.plan.EstimateChangedBytes()
+	sealed.changedBytes, sealed.sumBytes = sealed.plan.EstimateChangedBytes(), sealed.plan.CountDeltaSumBytes()
 	return sealed, sealed.plan.LoadRowScales(ctx)
 }
 

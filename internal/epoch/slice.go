@@ -6,12 +6,16 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/epoch/epochpb"
 )
 
-// A worker rebuilds about maxRebuildMultiple times the mean over the workers, at most.
-const maxRebuildMultiple = 2
+const (
+	// A worker rebuilds about maxRebuildMultiple times the mean over the workers, at most.
+	maxRebuildMultiple = 2
+	// An ingress keeps the updates of a group that take over minKeptSumMultiple times their sum, even if it must fetch some.
+	// It probably still has the newer ones, and one owner would otherwise rebuild most of the epoch.
+	minKeptSumMultiple = 2
+)
 
 // updateSlice is the part of the sealed updates that one worker sums.
 type updateSlice struct {
@@ -22,6 +26,21 @@ type updateSlice struct {
 	bodyBytes map[uint64]int
 	// isRebuiltByOwner has the groups that the worker owns, and of which it rebuilds an update.
 	isRebuiltByOwner map[uint64]bool
+}
+
+// selectRebuiltUpdates reports for each update whether its ingress is spared from summing it.
+func (e *sealedEpoch) selectRebuiltUpdates(assignment *epochpb.Assignment) []bool {
+	type source struct{ ingress, group uint64 }
+	isRebuilt, bodyBytes := make([]bool, len(e.updates)), map[source]int{}
+	for index, record := range e.view.SealedUpdates {
+		bodyBytes[source{record.Ingress, e.updates[index].Group}] += int(record.BodyBytes)
+	}
+	for index, record := range e.view.SealedUpdates {
+		isEvicted := record.Stamp < assignment.FirstCachedStamps[record.Ingress]
+		isRebuilt[index] = !slices.Contains(assignment.Workers, record.Ingress) ||
+			isEvicted && bodyBytes[source{record.Ingress, e.updates[index].Group}] <= minKeptSumMultiple*e.sumBytes
+	}
+	return isRebuilt
 }
 
 // cutSlices returns the slice of each worker that has one. Every node derives the same slices from assignment.
@@ -35,19 +54,16 @@ func (e *sealedEpoch) cutSlices(assignment *epochpb.Assignment) map[uint64]*upda
 			ownerOf[group] = owner
 		}
 	}
-	isRebuilt := func(record *ledgerpb.Update) bool {
-		return !slices.Contains(workers, record.Ingress) || record.Stamp < assignment.FirstCachedStamps[record.Ingress]
-	}
-	totalRebuiltBytes := 0
-	for _, record := range e.view.SealedUpdates {
-		if isRebuilt(record) {
+	isRebuilt, totalRebuiltBytes := e.selectRebuiltUpdates(assignment), 0
+	for index, record := range e.view.SealedUpdates {
+		if isRebuilt[index] {
 			totalRebuiltBytes += int(record.BodyBytes)
 		}
 	}
 	cut, rebuiltBytes := map[uint64]*updateSlice{}, map[uint64]int{}
 	for index, record := range e.view.SealedUpdates {
 		update, worker := &e.updates[index], record.Ingress
-		if isRebuilt(record) {
+		if isRebuilt[index] {
 			if worker = ownerOf[update.Group]; rebuiltBytes[worker]*len(workers) >= maxRebuildMultiple*totalRebuiltBytes {
 				worker = slices.MinFunc(workers, func(left, right uint64) int { return rebuiltBytes[left] - rebuiltBytes[right] })
 			}
@@ -57,7 +73,7 @@ func (e *sealedEpoch) cutSlices(assignment *epochpb.Assignment) map[uint64]*upda
 			cut[worker] = &updateSlice{bodyBytes: map[uint64]int{}, isRebuiltByOwner: map[uint64]bool{}}
 		}
 		slice := cut[worker]
-		if isRebuilt(record) && worker == ownerOf[update.Group] {
+		if isRebuilt[index] && worker == ownerOf[update.Group] {
 			slice.isRebuiltByOwner[update.Group] = true
 		}
 		slice.updateIndexes = append(slice.updateIndexes, index)

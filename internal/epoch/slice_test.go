@@ -18,7 +18,7 @@ const maxTestBodyBytes = 100
 var testNodes, testStamps = rapid.Uint64Range(1, 8), rapid.Uint64Range(0, 3)
 
 func drawSealedEpoch(t *rapid.T) *sealedEpoch {
-	sealed := &sealedEpoch{view: &ledger.View{Catalog: &ledgerpb.Catalog{}}}
+	sealed := &sealedEpoch{view: &ledger.View{Catalog: &ledgerpb.Catalog{}}, sumBytes: maxTestBodyBytes}
 	groupCount := rapid.Uint64Range(1, 20).Draw(t, "groupCount")
 	for index := range groupCount {
 		sealed.view.Catalog.Seeds = append(sealed.view.Catalog.Seeds, &ledgerpb.Seed{Id: index + 1})
@@ -46,10 +46,15 @@ func TestEachUpdateIsInOneSliceAndRebuildingIsSpread(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sealed, assignment := drawSealedEpoch(t), drawAssignment(t)
 		sliceCounts, rebuiltBytes, totalBytes := make([]int, len(sealed.updates)), map[uint64]int{0: 0}, 0
+		bodyBytes := map[[2]uint64]uint32{}
+		for index, record := range sealed.view.SealedUpdates {
+			bodyBytes[[2]uint64{record.Ingress, sealed.updates[index].Group}] += record.BodyBytes
+		}
 		for worker, slice := range sealed.cutSlices(assignment) {
 			for _, index := range slice.updateIndexes {
 				record := sealed.view.SealedUpdates[index]
-				isCached := slices.Contains(assignment.Workers, record.Ingress) && record.Stamp >= assignment.FirstCachedStamps[record.Ingress]
+				isCached := slices.Contains(assignment.Workers, record.Ingress) && (record.Stamp >= assignment.FirstCachedStamps[record.Ingress] ||
+					bodyBytes[[2]uint64{record.Ingress, sealed.updates[index].Group}] > minKeptSumMultiple*maxTestBodyBytes)
 				if sliceCounts[index]++; record.Ingress == worker && isCached {
 					continue
 				}

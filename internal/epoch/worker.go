@@ -92,7 +92,7 @@ func (e *sealedEpoch) listSummedGroups(slice *updateSlice) []uint64 {
 		return cmp.Or(bodyBytes[right]-bodyBytes[left], cmp.Compare(left, right))
 	})
 	return slices.DeleteFunc(groups, func(group uint64) bool {
-		return bodyBytes[group] < e.plan.CountDeltaSumBytes() && !slice.isRebuiltByOwner[group]
+		return bodyBytes[group] < e.sumBytes && !slice.isRebuiltByOwner[group]
 	})
 }
 
@@ -138,7 +138,7 @@ const (
 func (r *Runner) sumSlice(ctx context.Context, sealed *sealedEpoch, slice *updateSlice) (*sliceSum, error) {
 	sum, updateIndexes := &sliceSum{digest: slice.digest, seeds: seedSums{}}, slice.updateIndexes
 	isSampled, summedGroups := sealed.selectSamples(updateIndexes), sealed.listSummedGroups(slice)
-	summedGroups = summedGroups[:r.Memory.reserveSums(r, len(summedGroups), sealed.plan.CountDeltaSumBytes())]
+	summedGroups = summedGroups[:r.Memory.reserveSums(r, len(summedGroups), sealed.sumBytes)]
 	// Consecutive updates of one group find its sum in the processor's cache. The busiest groups take longest, and are first.
 	bodyBytes, totalBytes := slice.bodyBytes, 0
 	updateIndexes = slices.SortedStableFunc(slices.Values(updateIndexes), func(left, right int) int {
@@ -219,7 +219,7 @@ func (s *sliceSum) addUpdate(sealed *sealedEpoch, updateIndex int, data []byte, 
 
 // needsSummation reports whether the payloads of the deferred updates are no smaller than their sum. s may be nil.
 func (s *seedSum) needsSummation(sealed *sealedEpoch) bool {
-	return s != nil && s.deferredBytes >= sealed.plan.CountDeltaSumBytes()
+	return s != nil && s.deferredBytes >= sealed.sumBytes
 }
 
 // encodePartialSum includes the deferred updates as payloads or as their sum, whichever is smaller. It does not modify s.

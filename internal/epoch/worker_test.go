@@ -63,6 +63,7 @@ func sumTestSlice(t *testing.T, maxModelCount, parameterCount int) *testSlice {
 	slice := s.sealed.cutSlices(&epochpb.Assignment{Workers: []uint64{1}, Owners: []uint64{1}})[1]
 	s.sliceSum = &sliceSum{digest: slice.digest, seeds: seedSums{}}
 	s.sealed.plan, s.sealed.sum = state.PlanEpoch(s.sealed.updates, nil, 0), s.sliceSum
+	s.sealed.sumBytes = s.sealed.plan.CountDeltaSumBytes()
 	summedGroups := s.sealed.listSummedGroups(slice)
 	summedGroups = summedGroups[:min(maxModelCount, len(summedGroups))]
 	for index, body := range s.bodies {
