@@ -47,11 +47,6 @@ func (r *Runner) Run(ctx context.Context) {
 	defer r.Memory.releaseSums(r)
 	defer r.sumCall.close()
 	defer r.advanceCall.close()
-	var prefetching sync.WaitGroup
-	defer prefetching.Wait()
-	ctx, stopPrefetches := context.WithCancel(ctx)
-	defer stopPrefetches()
-	prefetching.Go(func() { r.runPrefetches(ctx) })
 	for {
 		leadership, err := r.Ledger.Replica.WaitForLeadership(ctx)
 		if err != nil {
