@@ -49,7 +49,7 @@ func (e *sealedEpoch) selectRebuiltUpdates(assignment *epochpb.Assignment) []boo
 // owner of its group: all owners then share the rebuilding, and a rebuilt payload crosses the links only once.
 func (e *sealedEpoch) cutSlices(assignment *epochpb.Assignment) map[uint64]*updateSlice {
 	workers, ownerOf := assignment.GetWorkers(), map[uint64]uint64{}
-	for owner, groups := range assignSeeds(listGroups(e.view), assignment.GetOwners()) {
+	for owner, groups := range assignGroups(e.view, assignment) {
 		for _, group := range groups {
 			ownerOf[group] = owner
 		}

@@ -83,8 +83,10 @@ type Assignment struct {
 	Owners []uint64 `protobuf:"varint,2,rep,packed,name=owners,proto3" json:"owners,omitempty"`
 	// By worker, the stamp from which it has its own payloads in memory. Only format 6 has any.
 	FirstCachedStamps map[uint64]uint64 `protobuf:"bytes,3,rep,name=first_cached_stamps,json=firstCachedStamps,proto3" json:"first_cached_stamps,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set in format 6. See assignGroups.
+	SpreadsBusiestGroups bool `protobuf:"varint,4,opt,name=spreads_busiest_groups,json=spreadsBusiestGroups,proto3" json:"spreads_busiest_groups,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -136,6 +138,13 @@ func (x *Assignment) GetFirstCachedStamps() map[uint64]uint64 {
 		return x.FirstCachedStamps
 	}
 	return nil
+}
+
+func (x *Assignment) GetSpreadsBusiestGroups() bool {
+	if x != nil {
+		return x.SpreadsBusiestGroups
+	}
+	return false
 }
 
 type SumSliceRequest struct {
@@ -827,12 +836,13 @@ var File_internal_epoch_epochpb_epoch_proto protoreflect.FileDescriptor
 const file_internal_epoch_epochpb_epoch_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/epoch/epochpb/epoch.proto\x12\n" +
-	"acfl.epoch\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\"\xe3\x01\n" +
+	"acfl.epoch\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\"\x99\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\x04R\aworkers\x12\x16\n" +
 	"\x06owners\x18\x02 \x03(\x04R\x06owners\x12]\n" +
-	"\x13first_cached_stamps\x18\x03 \x03(\v2-.acfl.epoch.Assignment.FirstCachedStampsEntryR\x11firstCachedStamps\x1aD\n" +
+	"\x13first_cached_stamps\x18\x03 \x03(\v2-.acfl.epoch.Assignment.FirstCachedStampsEntryR\x11firstCachedStamps\x124\n" +
+	"\x16spreads_busiest_groups\x18\x04 \x01(\bR\x14spreadsBusiestGroups\x1aD\n" +
 	"\x16FirstCachedStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x84\x01\n" +
