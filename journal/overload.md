@@ -122,3 +122,20 @@ Three nodes shared 2 cores of a virtual machine, and 8 others generated the load
 
 **So the loss is real, and the guess that it was the measurement was wrong.** Both cores were busy throughout. Its cause is still unknown, so no deterministic test shows it.
 Two figures at 11,000 are scaled from the 6 and 7 generators that wrote a report. The runs are not verified, since their drain of 5 s left uploads without an answer.
+
+## Shedding in the kernel was not built
+
+The independent tester `limits` (a model) stopped accepting at 64 waiting connections, with a backlog of 64. In two unverified runs that kept about 90% of the goodput at 14 times the capacity, but 11 of 24 requests for `/metrics` timed out.
+`scripts/measure-handshake-overload` has that set-up. In one further run of 0.4.0 the goodput was 416 at 600 offered and 355 at 8,400, where the generator dropped a part of the load.
+Of the nodes' CPU time, closing then took 7.7%, reading the ClientHello 4.8% and accepting 3.6%. So a cheaper path in the process could gain about half of those 16 points (estimated).
+
+The kernel sees only a SYN, so every way to drop there needs a mark that operators and probes have, and phones lack:
+
+| Mark | Why not |
+|---|---|
+| A second port | It is the sound design. But it needs a setting, a free port on each existing node, and changes of the inventory, the chart's probes and the scrape targets. So it cannot be the default of a rolling upgrade |
+| A private or a recently seen source address | An operator at a new address would wait with the phones, which weakens a promise. Behind a balancer that translates addresses it does nothing |
+| A TCP option of the CLI | Probes and Prometheus cannot set it, and proxies remove it |
+
+The next step is that port: `acfl init` and the chart would set it for new clusters, and a node would stop accepting on the phones' port only if it has one.
+`TestOverloadedNodeAcceptsFewConnectionsThatItDoesNotServe` is the expected failure.
