@@ -162,3 +162,17 @@ func TestGroupsAreDueUntilTheHeldPayloadsFitInMemory(t *testing.T) {
 	isDue := new(scheduler).selectDueGroups(backlogs, limits)
 	require.True(t, isDue[2] && len(isDue) == 1, "the due groups are %v, expected the largest one", isDue)
 }
+
+// After a flush or a start, the small groups reach their wait limit together.
+func TestLargestGroupMissesNoEpochWhileManyAreUrgentAndSpaceIsShort(t *testing.T) {
+	var s scheduler
+	limits := sealLimits{modelBytes: 1 << 30, waitLimitSeconds: 100, maxStepCount: 4, ownerCount: 1, maxHeldCount: 10}
+	for epoch := range 4 {
+		backlogs := map[uint64]*backlog{0: {updateCount: 1000, waitedSeconds: 10}}
+		for group := uint64(1); group <= 20; group++ {
+			backlogs[group] = &backlog{group: group, updateCount: 1, waitedSeconds: 100}
+		}
+		isDue := s.selectDueGroups(backlogs, limits)
+		require.True(t, isDue[0] && len(isDue) == 4, "epoch %d steps the groups %v, expected group 0 and three others", epoch, isDue)
+	}
+}
