@@ -15,8 +15,10 @@ each with a new target. The Go client gave a flush only its ordinary timeout of 
 - A flush, an erasure and an operation end after 2 minutes without a published epoch.
 - A change of the members ends after 2 minutes in which no flushed update is published and no blob is repaired. Epochs alone are no progress there,
   since they continue while a repair fails. The status has that description, and the CLI prints it.
-- A removal has one flush, after the change, whose last epoch is in the ledger. The flush before it is skipped if an inventory of the voters shows that
+- A removal starts one flush, after the change, whose last epoch is in the ledger. The flush before it is skipped if an inventory of the voters shows that
   each payload survives the loss of half of them, since the flush would only replace those by later ones.
+- The removal then returns once the inventory shows that each earlier payload survives the loss of a minority of the new voters. Waiting for the whole flush took
+  120 to 170 s with 240 groups. The status still waits for it, since the payloads lack their margin.
 - A node with a new disk needs one flush instead of two.
 - A restarted node was `repairing` for a whole flush, 45 epochs, since its disk may be an older image. It still requests that flush, but serves as soon as an
   inventory of the voters shows that every held payload survives the loss of a minority. Peers with 0.4.0 do not answer, so it then waits as before.

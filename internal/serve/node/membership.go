@@ -41,9 +41,9 @@ func (t *runningTask) publishEarlierPayloads(ctx context.Context) error {
 	return nil
 }
 
-// publishFormerVoterPayloads returns once every update that was accepted under other voters is published.
-// The ledger has the last epoch of those, so a repeated call does not start again.
-func (t *runningTask) publishFormerVoterPayloads(ctx context.Context) error {
+// waitForFormerVoterPayloads returns once each update that was accepted under other voters is published, or survives the loss
+// of a minority of the present ones. The ledger has the last epoch of those, so a repeated call does not start again.
+func (t *runningTask) waitForFormerVoterPayloads(ctx context.Context) error {
 	view, err := t.ledger.ReadView(ctx)
 	if err != nil {
 		return err
@@ -52,7 +52,7 @@ func (t *runningTask) publishFormerVoterPayloads(ctx context.Context) error {
 		return t.publishEarlierPayloads(ctx)
 	}
 	lastEpoch := view.Control.PendingRepair.GetLastEpoch()
-	if _, err := t.ledger.WaitForAppliedEpoch(ctx, lastEpoch); err != nil {
+	if err := t.waitForFragments(ctx, lastEpoch, quorum.CountRequiredNodes); err != nil {
 		return fmt.Errorf("publish epoch %d: %w", lastEpoch, err)
 	}
 	return nil
@@ -115,9 +115,6 @@ func (n *Node) prepareToReconfigure(ctx context.Context) error {
 	if err := n.disk.CheckMarginRepair(ctx, len(running), len(voters)); err != nil {
 		return fmt.Errorf("%w: %w", consensus.ErrCannotPrepare, err)
 	}
-	if err := n.runOnAllTasks(ctx, (*runningTask).publishFormerVoterPayloads); err != nil {
-		return err
-	}
 	if err := n.runOnAllTasks(ctx, (*runningTask).ensurePayloadMargin); err != nil {
 		return err
 	}
@@ -129,7 +126,7 @@ func (n *Node) completeRemoval(ctx context.Context) error {
 	if err := n.checkNoStall(); err != nil {
 		return err
 	}
-	if err := n.runOnAllTasks(ctx, (*runningTask).publishFormerVoterPayloads); err != nil {
+	if err := n.runOnAllTasks(ctx, (*runningTask).waitForFormerVoterPayloads); err != nil {
 		return err
 	}
 	return n.ensureBlobMargin(ctx)

@@ -22,6 +22,15 @@ func (c *testCluster) uploadToAllGroups(marker int) {
 	}
 }
 
+// uploadWithoutNode3 sends updates that each need the fragment of node 4 to survive the loss of a minority.
+func (c *testCluster) uploadWithoutNode3() {
+	c.network.Isolate("host3")
+	time.Sleep(3 * time.Second)
+	c.uploadToAllGroups(2)
+	c.network.Heal()
+	time.Sleep(startupDuration)
+}
+
 // runWithLongFlush has four nodes with so many held groups and such slow epochs that a flush takes over two minutes.
 func runWithLongFlush(t *testing.T, test func(c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -53,12 +62,15 @@ func TestOperatorWaitsWhileEpochsArePublished(t *testing.T) {
 			_, err := c.getCoordinator(1).Flush(c.ctx, api.FlushRequest{})
 			return err
 		},
-		"removal": func(c *testCluster) error { return c.getCoordinator(1).RemoveMember(c.ctx, 4) },
+		"removal": func(c *testCluster) error {
+			c.uploadWithoutNode3()
+			return c.getCoordinator(1).RemoveMember(c.ctx, 4)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithLongFlush(t, func(c *testCluster) {
 				progress := make(chan string, 1)
-				time.AfterFunc(time.Minute, func() { progress <- c.getCoordinator(1).GetStatus().Progress })
+				time.AfterFunc(90*time.Second, func() { progress <- c.getCoordinator(1).GetStatus().Progress })
 				startTime := time.Now()
 				require.NoError(c, command(c))
 				require.True(c, time.Since(startTime) > 2*time.Minute, "the command took only %v", time.Since(startTime))
@@ -69,15 +81,25 @@ func TestOperatorWaitsWhileEpochsArePublished(t *testing.T) {
 	}
 }
 
+func TestAnyDiskCanBeLostOnceRemovalSucceedsWithHeldUpdates(t *testing.T) {
+	runWithLongFlush(t, func(c *testCluster) {
+		require.NoError(c, c.getCoordinator(1).RemoveMember(c.ctx, 4))
+		require.True(c, c.nodes[1].ledger.GetView().CountUnpublishedUpdates() > 0, "the removal has waited for the flush")
+		c.stopNodes()
+		require.NoError(c, c.options[2].FS.RemoveAll(c.options[2].DataDirectory))
+		for id := range uint64(3) {
+			c.startNode(id + 1)
+		}
+		time.Sleep(2 * startupDuration)
+		_, err := c.getCoordinator(1).Flush(c.ctx, api.FlushRequest{})
+		require.NoError(c, err)
+	})
+}
+
 func TestRestartedNodeWaitsOnlyForHeldUpdatesThatLackFragments(t *testing.T) {
 	for _, losesPayloads := range []bool{false, true} {
 		runWithLongFlush(t, func(c *testCluster) {
-			// Without node 3, each of these updates needs the fragment of node 4.
-			c.network.Isolate("host3")
-			time.Sleep(3 * time.Second)
-			c.uploadToAllGroups(2)
-			c.network.Heal()
-			time.Sleep(startupDuration)
+			c.uploadWithoutNode3()
 			c.stopNode(4)
 			if options := c.options[4]; losesPayloads {
 				require.NoError(c, options.FS.RemoveAll(options.getPath(payloadDirectory)))

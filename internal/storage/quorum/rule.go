@@ -40,10 +40,14 @@ func (r rule) countStorageNodes(dataShardCount int) int {
 // number of voters has no spare one to wait for, and would otherwise have no margin even while all are healthy.
 func countMarginNodes(voterCount int) int { return voterCount % 2 }
 
-// CountSufficientNodes returns the number of voters that hold a shard once any acknowledged write has its deferred margin.
-// The data then survives the loss of any minority.
+// CountRequiredNodes returns the number of voters that hold a shard of any acknowledged write, which survives the loss of any minority.
+func CountRequiredNodes(voterCount, dataShardCount int) int {
+	return newRule(voterCount, voterCount/2+1).countStorageNodes(dataShardCount)
+}
+
+// CountSufficientNodes is CountRequiredNodes once the write has its deferred margin.
 func CountSufficientNodes(voterCount, dataShardCount int) int {
-	count := newRule(voterCount, voterCount/2+1).countStorageNodes(dataShardCount)
+	count := CountRequiredNodes(voterCount, dataShardCount)
 	if count < voterCount {
 		count += countMarginNodes(voterCount)
 	}
