@@ -8,12 +8,10 @@
 
 **Invariant.** A candidate is a complete set of tensors. The round evaluates, stores, returns and loads exactly those.
 
-**Fix.** The round asks the learner once for each new model's derived buffers. While it runs, a context variable makes `TorchLearner` evaluate and load exactly what it is given, also behind another learner. The incumbent and the unchanged initial model are candidates as they are. Without a stored model, a deferred round deploys the unchanged initial model. A device without data keeps its model if the task freezes the statistics of a layer that trains. A model that 0.4.0 has stored gets the device's statistics once, since a deferred round would otherwise load the bad arrays into the module.
+**Fix.** The round asks the learner once for each new model's derived buffers. While it runs, a context variable makes `TorchLearner` evaluate and load exactly what it is given, also behind another learner, and in `apply_device_rule` and `select_model`. The incumbent and the unchanged initial model are candidates as they are. Without a stored model, a deferred round deploys the unchanged initial model. A device without data keeps its model if the task freezes the statistics of a layer that trains. A model that 0.4.0 has stored gets the device's statistics once, since a deferred round would otherwise load the bad arrays into the module.
 
 **Rejected.** Exporting the module after the last load: a shuffling loader makes that a third model, and the incumbent would still be re-estimated. Removing the estimate from the public `evaluate` and `load_model`: simpler, but it is their documented behaviour.
 
 **Cost.** One more evaluation in a round of a module with such buffers. A deferred round estimates nothing.
 
-**Remaining.** A caller that passes `TorchLearner.evaluate_all_data` to `select_model` or `apply_device_rule` gets the arrays without its statistics, and must deploy them with `load_model`.
-
-**Tests.** `test_torch_deployed_tensors.py` evaluates each result without the library, after invited, deferred and unstorable rounds, and after a withdrawal. 12 of its 13 cases failed before.
+**Tests.** `test_torch_deployed_tensors.py` evaluates each result without the library, after invited, deferred and unstorable rounds, and after a withdrawal. 13 of its 14 cases failed before.

@@ -107,6 +107,20 @@ def test_every_round_deploys_the_evaluated_tensors(
     assert run_checked_round(client, module, training, held_out, local).best_source == "initial"
 
 
+def test_separate_steps_deploy_the_evaluated_tensors(cluster):
+    train_group(cluster)
+    client, module = acfl.Client(cluster, "device", None), create_module()
+    batches, initial = create_batches(7, 2), client.get_reference().parameters
+    learner = TorchLearner(module, compute_losses, batches)
+    assignment = client.check_in(None, is_deciding=True)
+    choice = acfl.apply_device_rule(
+        client, assignment, lambda model: learner.evaluate_all_data(model, {})
+    )
+    assert measure_loss(module, choice.parameters, batches) <= measure_loss(
+        module, initial, batches
+    )
+
+
 def test_personal_model_has_its_reported_loss():
     module, held_out = create_module(), create_batches(8, 2)
     initial = {name: tensor.numpy().copy() for name, tensor in module.state_dict().items()}

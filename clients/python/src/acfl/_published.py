@@ -27,6 +27,7 @@ from acfl._encoding import Parameters
 from acfl._errors import AcflError
 from acfl._evaluation import EvaluateFunction, compute_loss
 from acfl._external import ExternalTensors, verify_external_tensors
+from acfl._learner import use_exact_models
 from acfl._manifest import File, Group, Manifest
 from acfl._parameters import copy_parameters, share_large_arrays
 from acfl._safetensors import decode_tensors
@@ -62,6 +63,7 @@ class _Incumbent:
     excess: float = 1.0
 
 
+@use_exact_models()
 def select_model(
     base_url: str,
     state_file: str | os.PathLike[str],

@@ -12,6 +12,7 @@ from acfl._deployment import INITIAL_ENTRY, Deployment, copy_deployment
 from acfl._encoding import Parameters
 from acfl._errors import AcflError
 from acfl._evaluation import EvaluateFunction, LossCache
+from acfl._learner import use_exact_models
 from acfl._parameters import are_models_equal
 
 AdaptFunction = Callable[[Parameters], Parameters]
@@ -20,6 +21,7 @@ AdaptFunction = Callable[[Parameters], Parameters]
 _logger = logging.getLogger("acfl")
 
 
+@use_exact_models()
 def apply_device_rule(
     client: Client, assignment: Assignment, evaluate_all_data: EvaluateFunction
 ) -> Deployment:

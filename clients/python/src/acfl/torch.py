@@ -149,6 +149,7 @@ class TorchLearner(BatchLearner):
 
     Running statistics are estimated from training_batches whenever a model is evaluated or
     loaded. run_round and fine_tune do so once for each new model, and return it with the result.
+    apply_device_rule and select_model evaluate each model with the statistics that it has.
     Signatures use the reference model's statistics, which keeps them linear in the data.
 
     Args:
