@@ -22,7 +22,9 @@ func (p *Pool) DiscardModels(id, firstVersion, endVersion uint64, restoredMass *
 
 // DiscardVersions returns the pool in which the live group holder records that group served only withdrawn models before endVersion.
 func (p *Pool) DiscardVersions(holder, group, endVersion uint64) *Pool {
-	return p.EditSeed(holder, func(state *SeedState) { state.addDiscardedRanges(&DiscardedRange{Group: group, EndVersion: endVersion}) })
+	return p.EditSeed(holder, func(state *SeedState) {
+		state.addDiscardedRanges(&DiscardedRange{Group: group, EndVersion: endVersion})
+	})
 }
 
 func (s *SeedState) addDiscardedRanges(ranges ...*DiscardedRange) {
