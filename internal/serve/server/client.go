@@ -31,8 +31,6 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	request.Invitation = e.request.Header.Get(api.HeaderInvitation)
 	if request.IsAsk, err = e.parseFlagHeader(api.HeaderAsk); err != nil {
 		return err
-	} else if request.IsAsk && e.request.ContentLength != 0 {
-		return api.NewProblem(api.CodeInvalidRequest, "a check-in with %s must have no body", api.HeaderAsk)
 	}
 	maxBytes, err := e.coordinator.AdmitCheckIn(e.ctx, e.clientID)
 	if err != nil {
@@ -41,7 +39,9 @@ func (s *Server) checkIn(e *exchange) (err error) {
 	var reply api.CheckInReply
 	// The download comes after handleBody, so that a slow reader holds none of the budget.
 	err = e.handleBody(maxBytes, func(body []byte) error {
-		request.Body = body
+		if request.Body = body; request.IsAsk && len(body) > 0 {
+			return api.NewProblem(api.CodeInvalidRequest, "a check-in with %s must have no body", api.HeaderAsk)
+		}
 		reply, err = e.coordinator.CheckIn(e.ctx, request)
 		return err
 	})

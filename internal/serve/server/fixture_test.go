@@ -44,6 +44,8 @@ type fakeCoordinator struct {
 	upload    func(api.UploadRequest) (api.Receipt, error)
 	backup    func(io.Writer) error
 	restore   func(io.Reader) error
+	// receipt is the result of FindReceipt.
+	receipt *api.Receipt
 }
 
 var testModel = api.Model{Group: 7, Version: 12, ETag: `"abc"`, Body: []byte("model")}
@@ -84,8 +86,8 @@ func (f *fakeCoordinator) GetGroupModel(context.Context, uint64, api.Encoding) (
 	return model, nil
 }
 
-func (*fakeCoordinator) FindReceipt(context.Context, api.UploadRequest) (*api.Receipt, error) {
-	return nil, nil
+func (f *fakeCoordinator) FindReceipt(context.Context, api.UploadRequest) (*api.Receipt, error) {
+	return f.receipt, nil
 }
 
 func (*fakeCoordinator) AddFrozenTensors(_ context.Context, body []byte) ([][]byte, error) {

@@ -66,7 +66,8 @@ func (s *Server) uploadUpdate(e *exchange) (err error) {
 		return err
 	}
 	// The body of an accepted update has left the spool, so a client that lost its receipt would send all of it again.
-	if isQuery := u.offset > 0 && e.request.ContentLength == 0; isQuery {
+	// A body of unknown length can be empty too.
+	if mayBeQuery := u.offset > 0 && e.request.ContentLength <= 0; mayBeQuery {
 		if receipt, err := e.coordinator.FindReceipt(e.ctx, u.UploadRequest); receipt != nil || err != nil {
 			return e.writeResult(receipt, err)
 		}
