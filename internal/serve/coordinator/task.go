@@ -154,6 +154,8 @@ func (c *Coordinator) buildCreateTask(
 	}
 	if c.Ledger.GetView().HasFormat6() {
 		create.Task.OriginId = strconv.FormatUint(rand.Uint64(), 16)
+		// Release 0.4.0 takes the ID of a default task from its definition.
+		catalog.AssignRandomID(create.Task)
 	}
 	catalog.BindTask(create.Task, c.TaskName)
 	return create, batch, nil

@@ -30,18 +30,25 @@ func GetDefinitionID(record *ledgerpb.Task) string { return cmp.Or(record.Defini
 
 // BindTask makes record, which is new or from a backup, that of the task called name.
 //
-// Tickets, model URLs and the stored state of clients are bound to the task's ID. So a named task gets a random one,
-// which no other task with the same definition has. It keeps that ID only if it is restored under the same name.
+// A task keeps its ID only if it is restored under the same name.
 func BindTask(record *ledgerpb.Task, name string) {
-	switch definitionID := GetDefinitionID(record); name {
-	case record.Name:
+	switch name {
+	case cmp.Or(record.Name, api.DefaultTaskName):
 	case api.DefaultTaskName:
-		record.Id, record.Name, record.DefinitionId = definitionID, "", ""
+		record.Id, record.Name, record.DefinitionId = GetDefinitionID(record), "", ""
 	default:
-		id := make([]byte, hex.DecodedLen(len(definitionID)))
-		rand.Read(id)
-		record.Id, record.Name, record.DefinitionId = hex.EncodeToString(id), name, definitionID
+		AssignRandomID(record)
+		record.Name = name
 	}
+}
+
+// AssignRandomID gives record an ID that no other task with the same definition has.
+// Tickets, model URLs and the stored state of clients, with its highest version, are bound to that ID.
+func AssignRandomID(record *ledgerpb.Task) {
+	record.DefinitionId = GetDefinitionID(record)
+	id := make([]byte, hex.DecodedLen(len(record.DefinitionId)))
+	rand.Read(id)
+	record.Id = hex.EncodeToString(id)
 }
 
 func listDefinitionParts(record *ledgerpb.Task) [][]byte {
@@ -63,7 +70,7 @@ func (s *Store) ReadTask(ctx context.Context, record *ledgerpb.Task) (*task.Task
 		definition = append(definition, part...)
 	}
 	parsed, err := task.Parse(definition)
-	if err == nil && record.Name != "" {
+	if err == nil && record.DefinitionId != "" {
 		parsed.ID = record.Id
 	}
 	return parsed, err

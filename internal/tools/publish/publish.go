@@ -148,7 +148,7 @@ func (s *pass) beginManifest(ctx context.Context) (err error) {
 		return fmt.Errorf("%s has the models of task %s, not of %s; %w",
 			s.options.Directory, s.previous.TaskID, s.task.TaskID, ErrOtherTask)
 	}
-	// A restore continues from a higher version. The default task of a new cluster does not, and can have the same ID.
+	// A restore continues from a higher version. A default task that release 0.4.0 created again has the same ID, and does not.
 	for _, version := range s.previous.LatestVersions {
 		if version > list.Version {
 			return fmt.Errorf("%s has a model of version %d, but the task is at %d; %w",

@@ -1163,7 +1163,7 @@ type Task struct {
 	Namespace uint32 `protobuf:"fixed32,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// The digests of the remaining parts of the body, in order.
 	FurtherDefinitionParts [][]byte `protobuf:"bytes,4,rep,name=further_definition_parts,json=furtherDefinitionParts,proto3" json:"further_definition_parts,omitempty"`
-	// Both are empty for the default task, whose id is that of its definition. The id of a named task is random.
+	// The name of the default task is empty. definition_id is empty if id is that of the definition, and not random.
 	Name         string `protobuf:"bytes,90,opt,name=name,proto3" json:"name,omitempty"`
 	DefinitionId string `protobuf:"bytes,91,opt,name=definition_id,json=definitionId,proto3" json:"definition_id,omitempty"`
 	// Set if the task is differentially private.
