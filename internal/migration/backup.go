@@ -36,6 +36,9 @@ func (b *Backup) ConvertEntries(entries *ledgerpb.Import) *ledgerpb.Import {
 		b.lastUnixMilliseconds = max(b.lastUnixMilliseconds, event.UnixMilliseconds)
 		b.old.hasChangedMinReleaseClients = b.old.hasChangedMinReleaseClients || setsMinReleaseClients(event)
 	}
+	for _, event := range entries.Events {
+		b.old.addSplit(event)
+	}
 	for _, sample := range old.Samples {
 		b.lastUnixMilliseconds = max(b.lastUnixMilliseconds, sample.UnixMilliseconds)
 	}

@@ -25,6 +25,8 @@ type conversion struct {
 	oldCatalog *format4pb.Catalog
 	// didReleasesNeedSeveralClients is set if min_release_clients has always been above 1.
 	didReleasesNeedSeveralClients bool
+	// splits is keyed by the child.
+	splits map[uint64]split
 
 	task    *ledgerpb.Task
 	catalog *ledgerpb.Catalog
@@ -67,13 +69,15 @@ type oldTask struct {
 	hasChangedMinReleaseClients bool
 	// hasErasedClient is set if any client satisfies wasErased.
 	hasErasedClient bool
+	// splits holds the results of addSplit for all events.
+	splits map[uint64]split
 }
 
 // convertTask modifies old.catalog.
 func convertTask(ctx context.Context, blobs blobStore, old oldTask) (*ledgerpb.Task, *ledgerpb.Catalog, error) {
 	c := &conversion{ctx: ctx, blobs: blobs, oldCatalog: old.catalog, task: format4pb.Transcode[ledgerpb.Task](old.record)}
 	c.didReleasesNeedSeveralClients = !old.hasChangedMinReleaseClients && decodeMinReleaseClients(old.catalog.Settings) != 1
-	c.task.MaxPersonalSampleVersion = old.getMaxPersonalSampleVersion()
+	c.splits, c.task.MaxPersonalSampleVersion = old.splits, old.getMaxPersonalSampleVersion()
 	var err error
 	if c.definition, err = blobs.readDefinition(ctx, c.task); errors.Is(err, errLost) {
 		// No release can load this task, which must not keep the others from running.

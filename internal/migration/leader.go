@@ -127,6 +127,14 @@ func (l Leader) migrateTask(
 	}); err != nil {
 		return nil, err
 	}
+	// The conversion keeps the keys and the fields of the events.
+	events := ledger.View{Control: migrated.Control, Catalog: &ledgerpb.Catalog{EventCount: view.Catalog.EventCount}}
+	if err := events.ScanEvents(reader, 0, func(event *ledgerpb.Event) bool {
+		old.addSplit(event)
+		return true
+	}); err != nil {
+		return nil, err
+	}
 	migrated.Control.Task, migrated.Catalog, err = convertTask(ctx, blobs, old)
 	return migrated, err
 }

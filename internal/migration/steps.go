@@ -4,5 +4,7 @@ package migration
 var steps = []func(*conversion) error{
 	restoreArchivedModels,
 	convertToEntries,
+	attributeInheritedHeads,
 	joinBuffers,
+	deleteWorkingModels,
 }

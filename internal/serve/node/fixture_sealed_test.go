@@ -53,7 +53,7 @@ func TestSealedAndOpenEpochsAreAppliedOnceAfterMigration(t *testing.T) {
 		c.expectUpdateCounts(manifest.AcceptedCount, manifest.AcceptedCount)
 		c.expectReceipts(manifest.UnpublishedReceipts)
 		// The updates are alike, and the earlier release applied update 0. Those of the second epoch are stale.
-		model := c.readWorkingModel(manifest.History.Group.ID)
+		model := c.readAppliedUpdates(manifest.History.Group.ID)
 		for marker := range manifest.UnpublishedReceipts {
 			ratio, first := model[marker]/model[0], 1+(marker-1)/5*5
 			require.True(c, ratio > 0 && ratio < 1.5 && model[marker] == model[first],

@@ -83,7 +83,7 @@ func (c *testCluster) expectFixture(manifest fixtureManifest) {
 	c.flushEpoch(1)
 	c.expectUpdateCounts(publishedCount+unpublishedCount+1, publishedCount+unpublishedCount+1)
 	for marker, receipt := range manifest.UnpublishedReceipts {
-		if model := c.readWorkingModel(receipt.Group); model[marker] <= 0 {
+		if model := c.readAppliedUpdates(receipt.Group); model[marker] <= 0 {
 			c.Errorf("update %d is missing from the model %v of group %d", marker, model, receipt.Group)
 		}
 	}
@@ -156,7 +156,7 @@ func (c *testCluster) readPublishedContent() publishedContent {
 	for _, group := range require.Value(node.ListGroups(c.ctx)).Groups {
 		content.Groups = append(content.Groups, groupContent{
 			ID: group.ID, AppliedUpdateCount: group.AppliedUpdateCount, Pinned: group.Pinned, Checkpoints: group.Checkpoints,
-			ServedModel: selectNonZero(c.readServedModel(group.ID)), WorkingModel: selectNonZero(c.readWorkingModel(group.ID)),
+			ServedModel: selectNonZero(c.readServedModel(group.ID)), WorkingModel: selectNonZero(c.readAppliedUpdates(group.ID)),
 		})
 	}
 	for _, event := range content.Events {
@@ -216,7 +216,9 @@ func (p publishedContent) encodeStoredFields() []byte {
 // expectContent compares JSON, which ignores the white space that the manifest adds to each json.RawMessage.
 func (c *testCluster) expectContent(expected publishedContent) {
 	c.Helper()
-	actualJSON, expectedJSON := c.readPublishedContent().encodeStoredFields(), expected.encodeStoredFields()
+	actual := c.readPublishedContent()
+	expected.Groups = c.replaceReleasedUpdates(expected.Groups)
+	actualJSON, expectedJSON := actual.encodeStoredFields(), expected.encodeStoredFields()
 	if !slices.Equal(actualJSON, expectedJSON) {
 		c.Errorf("content is\n%s\nexpected\n%s", actualJSON, expectedJSON)
 	}

@@ -209,7 +209,7 @@ func TestMigrationKeepsBufferWhoseRowSumsAreLost(t *testing.T) {
 			c, group := startWithoutVector(t, "0.3.1", name)
 			require.NoError(c, c.tryFlush(api.FlushRequest{}))
 			require.NoError(c, c.tryBackup())
-			require.True(c, c.readWorkingModel(group)[20] > 0, "without %q, the buffered update is missing", name)
+			require.True(c, c.readAppliedUpdates(group)[20] > 0, "without %q, the buffered update is missing", name)
 		})
 	}
 }
