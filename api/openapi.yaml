@@ -337,6 +337,19 @@ paths:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/IfNoneMatch"
       responses: *modelResponses
+  /v1/groups/{id}/public-model:
+    get:
+      operationId: get_public_model
+      tags: [operators]
+      summary: Get the served model, with the running statistics that may be published
+      description: They are a mean of min_publication_clients clients, or else those of the initial model. The encoding cannot be `packed`.
+      security: [admin: []]
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Encoding"
+        - $ref: "#/components/parameters/Frozen"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      responses: *modelResponses
   /v1/groups/{id}/candidate-model:
     get:
       operationId: get_candidate_model

@@ -139,6 +139,12 @@ func (a *Admin) ExportTrainableTensors(ctx context.Context, group uint64, encodi
 	return a.downloadModel(ctx, fmt.Sprintf("/v1/groups/%d/model", group), header)
 }
 
+// ExportPublicModel is ExportTrainableTensors with running statistics that are a mean of min_publication_clients clients.
+func (a *Admin) ExportPublicModel(ctx context.Context, group uint64, encoding api.Encoding) (api.Model, error) {
+	header := http.Header{api.HeaderEncoding: {string(encoding)}, api.HeaderFrozen: {api.FrozenOmit}}
+	return a.downloadModel(ctx, fmt.Sprintf("/v1/groups/%d/public-model", group), header)
+}
+
 // ExportReference returns the initial model's trainable tensors, in api.ReferenceCompact.
 func (a *Admin) ExportReference(ctx context.Context) ([]byte, error) {
 	return a.downloadBody(ctx, referenceBody.path)

@@ -42,7 +42,7 @@ func (c *Contributors) AddClients(clients []uint64, version uint64, minCount int
 	}
 	c.MinCount = uint32(minCount)
 	for _, client := range clients {
-		c.EraseClient(client)
+		c.removeClient(client)
 		c.Clients, c.Versions = append(c.Clients, abbreviateClient(client)), append(c.Versions, version)
 		excessCount := max(len(c.Clients)-minCount, 0)
 		c.Clients, c.Versions = c.Clients[excessCount:], c.Versions[excessCount:]
@@ -56,8 +56,22 @@ func (c *Contributors) RecordRelease(minCount int) {
 	}
 }
 
+// AddStatisticsClient records a client of the open mean of the running statistics, and reports whether it is new.
+func (c *Contributors) AddStatisticsClient(client uint64) (isNew bool) {
+	if isNew = !slices.Contains(c.StatisticsClients, abbreviateClient(client)); isNew {
+		c.StatisticsClients = append(c.StatisticsClients, abbreviateClient(client))
+	}
+	return isNew
+}
+
 // EraseClient keeps the contribution versions, since the models keep the client's updates. c may be nil.
 func (c *Contributors) EraseClient(client uint64) {
+	if c.removeClient(client); c != nil {
+		c.StatisticsClients = slices.DeleteFunc(c.StatisticsClients, func(other uint32) bool { return other == abbreviateClient(client) })
+	}
+}
+
+func (c *Contributors) removeClient(client uint64) {
 	if index := slices.Index(c.GetClients(), abbreviateClient(client)); index >= 0 {
 		c.Clients, c.Versions = slices.Delete(c.Clients, index, index+1), slices.Delete(c.Versions, index, index+1)
 	}

@@ -385,9 +385,12 @@ type Contributors struct {
 	PassedVersion    uint64 `protobuf:"varint,5,opt,name=passed_version,json=passedVersion,proto3" json:"passed_version,omitempty"`
 	HeadVersion      uint64 `protobuf:"varint,6,opt,name=head_version,json=headVersion,proto3" json:"head_version,omitempty"`
 	// The contribution versions hold for every min_publication_clients up to this. If it is 0, that is the number of clients.
-	MinCount      uint32 `protobuf:"varint,7,opt,name=min_count,json=minCount,proto3" json:"min_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinCount uint32 `protobuf:"varint,7,opt,name=min_count,json=minCount,proto3" json:"min_count,omitempty"`
+	// The distinct clients of the open mean of the running statistics, and their number in the last complete one.
+	StatisticsClients           []uint32 `protobuf:"fixed32,8,rep,packed,name=statistics_clients,json=statisticsClients,proto3" json:"statistics_clients,omitempty"`
+	PublicStatisticsClientCount uint32   `protobuf:"varint,9,opt,name=public_statistics_client_count,json=publicStatisticsClientCount,proto3" json:"public_statistics_client_count,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *Contributors) Reset() {
@@ -465,6 +468,20 @@ func (x *Contributors) GetHeadVersion() uint64 {
 func (x *Contributors) GetMinCount() uint32 {
 	if x != nil {
 		return x.MinCount
+	}
+	return 0
+}
+
+func (x *Contributors) GetStatisticsClients() []uint32 {
+	if x != nil {
+		return x.StatisticsClients
+	}
+	return nil
+}
+
+func (x *Contributors) GetPublicStatisticsClientCount() uint32 {
+	if x != nil {
+		return x.PublicStatisticsClientCount
 	}
 	return 0
 }
@@ -1226,7 +1243,7 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\ametrics\x18{ \x01(\v2\x12.acfl.metric.StateR\ametrics\x12=\n" +
 	"\fcontributors\x18\x8c\x01 \x01(\v2\x18.acfl.check.ContributorsR\fcontributorsB\x0e\n" +
 	"\f_reported_atB\x13\n" +
-	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100J\x04\bz\x10{\"\xff\x01\n" +
+	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100J\x04\bz\x10{\"\xf3\x02\n" +
 	"\fContributors\x12\x18\n" +
 	"\aclients\x18\x01 \x03(\aR\aclients\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12+\n" +
@@ -1234,7 +1251,9 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x0efrozen_version\x18\x04 \x01(\x04R\rfrozenVersion\x12%\n" +
 	"\x0epassed_version\x18\x05 \x01(\x04R\rpassedVersion\x12!\n" +
 	"\fhead_version\x18\x06 \x01(\x04R\vheadVersion\x12\x1b\n" +
-	"\tmin_count\x18\a \x01(\rR\bminCount\"\xb7\x01\n" +
+	"\tmin_count\x18\a \x01(\rR\bminCount\x12-\n" +
+	"\x12statistics_clients\x18\b \x03(\aR\x11statisticsClients\x12C\n" +
+	"\x1epublic_statistics_client_count\x18\t \x01(\rR\x1bpublicStatisticsClientCount\"\xb7\x01\n" +
 	"\rTrackedClient\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12%\n" +
 	"\x0esignature_norm\x18\x02 \x01(\x02R\rsignatureNorm\x12'\n" +

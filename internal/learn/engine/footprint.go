@@ -31,7 +31,7 @@ func (s *State) GetFootprint() Footprint {
 	f := Footprint{
 		modelBytes:          int64(layout.Geometry.CountModelBytes()),
 		bufferBytes:         4 * int64(s.newAggregator().CountSumValues()+s.countSlotValues()),
-		learnerBytes:        4 * int64(layout.Geometry.CountRows()),
+		learnerBytes:        4 * int64(layout.Geometry.CountRows()+2*layout.countStatistics()),
 		signatureBytes:      4 * int64(layout.SignatureSize),
 		maxIdleReleaseCount: s.countMaxIdleReleases(),
 		maxDecisionCount:    s.CountMaxSteps(),

@@ -89,6 +89,8 @@ func (l Layout) getVectorLength(name string) int {
 		return l.ParameterCount
 	case secondMoments, rowEnergies:
 		return l.Geometry.CountRows()
+	case openStatistics, publicStatistics:
+		return l.countStatistics()
 	default:
 		return 0
 	}

@@ -39,10 +39,11 @@ func (s *State) DescribeHead(id uint64) api.Head {
 	if group.Head.ID.IsInitial() {
 		return api.Head{}
 	}
-	return api.Head{
-		Entry: formatSortableEntry(group.Head.ID), Version: group.Head.ID.Version,
-		ContributionVersion: group.Check.Contributors.FindHeadVersion(s.Pool.GetConfig().MinPublicationClients),
+	head := api.Head{Entry: formatSortableEntry(group.Head.ID), Version: group.Head.ID.Version}
+	if s.hasPublicStatistics(group) {
+		head.ContributionVersion = group.Check.Contributors.FindHeadVersion(s.Pool.GetConfig().MinPublicationClients)
 	}
+	return head
 }
 
 // listWithdrawals returns those of the rollbacks that the groups remember.

@@ -101,8 +101,13 @@ func (e *Epoch) stepStatistics(ctx context.Context, seed *grouping.Seed, group *
 		if err != nil {
 			return err
 		}
+		if isRoundOver = layout.addRobustDelta(model, slots, minClientCount); isRoundOver {
+			if err := e.addRoundToMean(ctx, group, model, slots, round.Contributors); err != nil {
+				return err
+			}
+		}
 		// A full round ends even if too few of its clients sent a value.
-		isRoundOver = layout.addRobustDelta(model, slots, minClientCount) || len(round.Contributors) >= e.previous.countRoundClients()
+		isRoundOver = isRoundOver || len(round.Contributors) >= e.previous.countRoundClients()
 	}
 	if isRoundOver {
 		seed.GetState().StatisticsRound = &grouping.StatisticsRound{FirstVersion: e.version, LastVersion: e.version}

@@ -7,10 +7,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/task"
-	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // varianceDelta belongs to a model with one ordinary parameter, followed by one variance.
@@ -144,26 +141,4 @@ func TestVarianceIsNeverServedNegative(t *testing.T) {
 	// Quantization can round a delta of -0.999 to this value.
 	c.runEpoch(c.newUpdates(20, 1, c.GetBase(1), varianceDelta(-1.02)))
 	c.expectVariance(1, minVarianceRatio)
-}
-
-// Two histories differ only in the values of the first 90 of 105 clients.
-func TestPublishableStatisticsHoldAllPublicationClients(t *testing.T) {
-	runHistory := func(earlyVariance float32) float32 {
-		c := newVarianceTask(t, 1)
-		for epoch := range 21 {
-			variance := earlyVariance
-			if epoch >= 18 {
-				variance = 0.5
-			}
-			updates := c.newVarianceUpdates(5, 1, variance)
-			for index := range updates {
-				updates[index].Client = grouping.ClientKey{byte(1 + index), byte(epoch)}
-			}
-			c.runEpoch(updates)
-		}
-		require.True(t, c.Groups[1].Check.Contributors.GetHeadVersion() > 0, "the head of 105 clients is not publishable")
-		return c.getVariance(1)
-	}
-	first, second := runHistory(0.4), runHistory(0.6)
-	require.True(xfail.Mark(t), second-first > 0.01, "the variances are %v and %v, which are those of the last 15 clients", first, second)
 }

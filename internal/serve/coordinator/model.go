@@ -51,6 +51,15 @@ func (c *Coordinator) GetWorkingModel(ctx context.Context, id uint64) (api.Model
 	return c.Catalog.GetWorkingModel(ctx, state, group)
 }
 
+// GetPublicModel is GetGroupModel with the running statistics that may be published.
+func (c *Coordinator) GetPublicModel(ctx context.Context, id uint64, encoding api.Encoding) (api.Model, error) {
+	state, group, err := c.readGroup(ctx, id)
+	if err != nil || group.Id != id {
+		return api.Model{Group: group.GetId()}, err
+	}
+	return c.Catalog.GetPublicModel(ctx, state, group, encoding)
+}
+
 // GetCandidateModel is GetGroupModel for the model that the optimizer steps.
 func (c *Coordinator) GetCandidateModel(ctx context.Context, id uint64) (api.Model, error) {
 	state, group, err := c.readGroup(ctx, id)

@@ -141,6 +141,14 @@ func (s *Server) getGroupModel(e *exchange) error {
 	})
 }
 
+func (s *Server) getPublicModel(e *exchange) error {
+	encoding, err := e.parseEncoding()
+	if err != nil {
+		return err
+	}
+	return s.serveGroupModel(e, func(group uint64) (api.Model, error) { return e.coordinator.GetPublicModel(e.ctx, group, encoding) })
+}
+
 func (s *Server) getWorkingModel(e *exchange) error {
 	return s.serveGroupModel(e, func(group uint64) (api.Model, error) { return e.coordinator.GetWorkingModel(e.ctx, group) })
 }

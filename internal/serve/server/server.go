@@ -101,6 +101,7 @@ type Coordinator interface {
 	// These three set Model.Group to the final successor if group was merged or retired.
 	GetGroupModel(ctx context.Context, group uint64, encoding api.Encoding) (api.Model, error)
 	GetWorkingModel(ctx context.Context, group uint64) (api.Model, error)
+	GetPublicModel(ctx context.Context, group uint64, encoding api.Encoding) (api.Model, error)
 	GetCandidateModel(ctx context.Context, group uint64) (api.Model, error)
 	// GetNamedModel returns only a Location if the client must get the model without a base.
 	GetNamedModel(ctx context.Context, name, baseName string) (api.Model, error)

@@ -31,6 +31,7 @@ type Source interface {
 	ListEvents(ctx context.Context, after uint64) ([]api.Event, error)
 	GetGroupHistory(ctx context.Context, group uint64) (api.GroupHistory, error)
 	ExportTrainableTensors(ctx context.Context, group uint64, encoding api.Encoding) (api.Model, error)
+	ExportPublicModel(ctx context.Context, group uint64, encoding api.Encoding) (api.Model, error)
 	ExportReference(ctx context.Context) ([]byte, error)
 	ExportFrozenTensors(ctx context.Context) ([]byte, error)
 }
@@ -272,8 +273,13 @@ func (s *pass) publishGroup(ctx context.Context, group api.Group, replacesModels
 	if s.next.FindGroup(group.ID) != nil && !replacesModels {
 		return nil
 	}
+	// Without running statistics the served model is the public one, and a node has its body in a cache.
+	exportModel := s.source.ExportTrainableTensors
+	if slices.ContainsFunc(s.task.Tensors, func(schema api.TensorSchema) bool { return schema.Statistic != "" }) {
+		exportModel = s.source.ExportPublicModel
+	}
 	// The group can have released another model, or have been merged, since it was listed.
-	model, err := s.source.ExportTrainableTensors(ctx, group.ID, s.options.Encoding)
+	model, err := exportModel(ctx, group.ID, s.options.Encoding)
 	if err != nil || model.Group != group.ID || !s.mayPublish(group.ID, model.Head) {
 		return err
 	}

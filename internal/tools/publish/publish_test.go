@@ -148,6 +148,10 @@ func (f *fakeSource) ExportTrainableTensors(_ context.Context, id uint64, _ api.
 	return api.Model{Group: f.resolveGroup(id), Head: head, Body: encodeModel(head)}, nil
 }
 
+func (f *fakeSource) ExportPublicModel(context.Context, uint64, api.Encoding) (api.Model, error) {
+	return api.Model{}, errors.New("the task has no running statistics")
+}
+
 func (f *fakeSource) ExportReference(context.Context) ([]byte, error) {
 	return encodeModel(api.Head{}), f.beginCall()
 }

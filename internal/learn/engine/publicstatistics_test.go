@@ -1,0 +1,65 @@
+package engine
+
+import (
+	"math"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// runStatisticsRounds runs rounds of five clients that measure variance. Rounds with equal numbers have the same clients.
+func (c *testTask) runStatisticsRounds(first, last int, variance float32) {
+	for round := first; round <= last; round++ {
+		// A client whose value is the served one sends none.
+		updates := c.newVarianceUpdates(5, 1, variance+1e-4*float32(c.Version%2))
+		for index := range updates {
+			updates[index].Client = grouping.ClientKey{byte(1 + index), byte(round)}
+		}
+		c.runEpoch(updates)
+	}
+}
+
+func (c *testTask) expectPublicVariance(isPublishable bool, expected float32) {
+	c.t.Helper()
+	actual, head := require.Value(c.ReadPublicModel(c.t.Context(), 1))[1], c.DescribeHead(1)
+	require.True(c.t, (head.ContributionVersion > 0) == isPublishable && math.Abs(float64(actual-expected)) < 1e-3,
+		"the head is %+v with the variance %v, expected %v, and a contribution version: %t", head, actual, expected, isPublishable)
+}
+
+func TestPublishableStatisticsHoldAllPublicationClients(t *testing.T) {
+	c := newVarianceTask(t, 1)
+	c.runStatisticsRounds(1, 18, 0.4)
+	c.runStatisticsRounds(1, 18, 0.9)
+	c.runStatisticsRounds(19, 19, 0.5)
+	c.expectPublicVariance(false, 1)
+	c.runStatisticsRounds(20, 20, 0.5)
+	c.expectPublicVariance(true, 0.9*0.4+0.1*0.5)
+	// The statistics change only with 100 further clients.
+	c.runStatisticsRounds(21, 39, 0.7)
+	c.expectPublicVariance(true, 0.9*0.4+0.1*0.5)
+	c.runStatisticsRounds(40, 40, 0.7)
+	c.expectPublicVariance(true, 0.7)
+
+	c.setPublicationClients(150)
+	c.runStatisticsRounds(41, 69, 0.2)
+	c.expectPublicVariance(false, 1)
+	c.runStatisticsRounds(70, 70, 0.2)
+	c.expectPublicVariance(true, 0.2)
+}
+
+func TestPublicStatisticsEndWithTheModelsThatTheyDescribe(t *testing.T) {
+	for _, eventType := range []api.EventType{api.EventMerge, api.EventRollback} {
+		c := newVarianceTask(t, 1)
+		c.runStatisticsRounds(1, 30, 0.4)
+		operation := api.Operation{Type: eventType, Group: 2, Successor: 1}
+		if eventType == api.EventRollback {
+			operation = api.Operation{Type: eventType, Group: 1, Version: c.Groups[1].Checkpoints[0].Version}
+		}
+		c.applyOperation(operation)
+		c.expectPublicVariance(false, 1)
+		c.runStatisticsRounds(31, 55, 0.6)
+		c.expectPublicVariance(true, 0.6)
+	}
+}
