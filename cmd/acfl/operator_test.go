@@ -67,10 +67,13 @@ func checkExportedOptions(t *testing.T, extraArguments ...any) {
 	}
 	expected := queryCluster[api.Task](source, append(arguments, extraArguments...)...)
 	exported, _ := source.exportModel(queryCluster[api.GroupList](source, "groups").Groups[0].ID)
-	expected.Format = "pt"
-	if created := queryCluster[api.Task](target, "task", "create", exported.File); !reflect.DeepEqual(created, expected) {
+	created := queryCluster[api.Task](target, "task", "create", exported.File)
+	if expected.Format, expected.TaskID = "pt", created.TaskID; !reflect.DeepEqual(created, expected) {
 		t.Errorf("the exported model created %+v, expected %+v", created, expected)
 	}
+	// The ID is random. Only a task with the same definition accepts the first file.
+	repeated := queryCluster[api.Task](target, append(arguments, extraArguments...)...)
+	require.True(t, repeated.TaskID == created.TaskID, "the first file created the task %s, expected %s", repeated.TaskID, created.TaskID)
 }
 
 func TestConnectionErrorsNameTheirFlag(t *testing.T) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -115,14 +116,17 @@ func TestTasksSelectTheirClientsAndCompareTheirMetrics(t *testing.T) {
 	if outdated.checkIn(newSignature(0)); outdated.ticket != "" {
 		t.Error("an ineligible client got a ticket")
 	}
+	var modelID string
 	for index := range clientCount {
 		participant := c.newClient(fmt.Sprint("client", index))
 		var list api.ClientTaskList
 		reply := c.sendRequest(0, participant.token, "GET /v1/clients/"+participant.id+"/tasks", nil, api.HeaderAttributes, attributes)
-		if require.NoError(t, json.Unmarshal(reply.body, &list)); len(list.Tasks) != 1 || list.Tasks[0].ModelID != c.taskID {
-			t.Fatalf("client %d has the tasks %+v, expected one arm of the model %s", index, list.Tasks, c.taskID)
+		if require.NoError(t, json.Unmarshal(reply.body, &list)); len(list.Tasks) != 1 {
+			t.Fatalf("client %d has the tasks %+v, expected one arm", index, list.Tasks)
 		}
 		task := list.Tasks[0]
+		modelID = cmp.Or(modelID, task.ModelID)
+		require.True(t, task.ModelID == modelID && modelID != "", "client %d has the task %+v, expected the model %q", index, task, modelID)
 		target := "POST " + api.FormatTaskURL("", task.Name) + "/v1/clients/" + participant.id
 		reply = c.sendRequest(0, participant.token, target+"/checkins",
 			encodeTensors(newSignature(0)), api.HeaderTask, task.TaskID, api.HeaderAttributes, attributes)

@@ -203,7 +203,7 @@ func TestReplaceTakesTheBackupOfAnotherCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		origin := startCluster(t)
 		origin.createTask("w")
-		resent := origin.prepareUpload(1, 0, 20)
+		firstBackup, resent := origin.writeBackupBytes(), origin.prepareUpload(1, 0, 20)
 		origin.sendUpload(1, resent)
 		require.NoError(t, origin.nodes[1].SetClientBlocked(origin.ctx, "blocked", true))
 		require.Value(origin.getCoordinator(1).Flush(origin.ctx, api.FlushRequest{AdvanceSeconds: 3600}))
@@ -213,8 +213,18 @@ func TestReplaceTakesTheBackupOfAnotherCluster(t *testing.T) {
 		otherBackup := other.writeBackupBytes()
 		origin.stopNodes()
 
+		// A task that was created again has another ID, so the tickets of the backup's clients are invalid.
+		recreated := startCluster(t)
+		recreated.createTask("w")
+		recreated.replaceTask(backup, 0)
+		recreated.expectBlock("blocked", true)
+		recreated.expectCode(recreated.serveUpload(2, resent), api.CodeInvalidTicket)
+		recreated.expectMarkers(3, recreated.contributeUpdate(1, 0, 21).Group, 20, 21)
+		recreated.stopNodes()
+
 		c := startCluster(t)
-		c.createTask("w")
+		require.Value(c.getCoordinator(1).Restore(c.ctx, bytes.NewReader(firstBackup)))
+		c.task = origin.task
 		c.contributeUpdate(1, 1, 0)
 		_, err := c.tryReplace(otherBackup, nil)
 		c.expectCode(err, api.CodeTaskConflict)

@@ -34,8 +34,8 @@ type replacement struct {
 	Target
 	// mutex guards the fields up to backup, while the backup's entries are read.
 	mutex sync.Mutex
-	// mergedClients is cut off after maxMergedClientCount+1 elements.
-	mergedClients []*ledgerpb.ClientEntry
+	// mergedBlocks is mergedClients without the sequence numbers. Each is cut off after maxMergedClientCount+1 elements.
+	mergedClients, mergedBlocks []*ledgerpb.ClientEntry
 	// isAhead is set if the backup has an update that the live task never accepted.
 	isAhead bool
 	// erasedEpochs has the backup's erasures, and renames the last rename event of each of its groups.
@@ -99,21 +99,27 @@ func Replace(ctx context.Context, target Target, input io.Reader, getTime func()
 
 func (r *replacement) addEntries(_ context.Context, entries *ledgerpb.Import) error {
 	view := r.Ledger.GetView()
-	var merged []*ledgerpb.ClientEntry
+	var merged, blocks []*ledgerpb.ClientEntry
 	var isAhead bool
 	for _, entry := range entries.Clients {
 		live, err := view.ReadClient(r.Ledger.Replica, entry.Key)
 		if err != nil {
 			return err
 		}
+		wasBlocked := live.Blocked
 		if isAhead = isAhead || entry.Client.Sequence > live.Sequence; ledger.MergeClient(live, entry.Client) {
 			merged = append(merged, entry)
+		}
+		if live.Blocked != wasBlocked {
+			block := &ledgerpb.Client{Blocked: true, BlockChangeUnixMilliseconds: live.BlockChangeUnixMilliseconds}
+			blocks = append(blocks, &ledgerpb.ClientEntry{Key: entry.Key, Client: block})
 		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isAhead = r.isAhead || isAhead
 	r.mergedClients = append(r.mergedClients, merged[:min(len(merged), maxMergedClientCount+1-len(r.mergedClients))]...)
+	r.mergedBlocks = append(r.mergedBlocks, blocks[:min(len(blocks), maxMergedClientCount+1-len(r.mergedBlocks))]...)
 	for _, entry := range entries.Clients {
 		if entry.Client.ErasedEpoch != 0 {
 			r.erasedEpochs[string(entry.Key)] = entry.Client.ErasedEpoch
@@ -139,15 +145,15 @@ func (r *replacement) startCommand(control *ledgerpb.Control, now time.Time) (_ 
 	command := &ledgerpb.ReplaceTask{Generation: control.Generation, RetentionId: r.Retention.ID, BackupVersion: backup.Catalog.Version}
 	command.FirstOmittedEpochs = backup.FirstOmittedEpochs
 	// A client numbers its updates separately for each task ID.
-	if backup.Task.Id == control.Task.Id {
-		if command.Clients = r.mergedClients; len(command.Clients) > maxMergedClientCount {
-			return nil, api.NewProblem(api.CodeOperationRejected,
-				"the backup has updates of over %d clients that task %q never accepted; restore it into a cluster that lacks the task",
-				maxMergedClientCount, r.Name)
-		}
-		if !r.isAhead {
+	if command.Clients = r.mergedBlocks; backup.Task.Id == control.Task.Id {
+		if command.Clients = r.mergedClients; !r.isAhead {
 			command.AcceptedUpdateCount, command.RemovedRanges = backup.Counters.GetAcceptedUpdateCount(), backup.Task.RemovedRanges
 		}
+	}
+	if len(command.Clients) > maxMergedClientCount {
+		return nil, api.NewProblem(api.CodeOperationRejected,
+			"the backup has updates or blocks of over %d clients that task %q never accepted; restore it into a cluster that lacks the task",
+			maxMergedClientCount, r.Name)
 	}
 	if backup.Task.Windows != nil {
 		command.DroppedUpdateCount, err = skipLostWindows(backup, r.Name, now)
