@@ -120,7 +120,7 @@ func TestMergedGroupStaysPublishedUntilItsSuccessorIs(t *testing.T) {
 	t.Parallel()
 	c, directory := startTestCluster(t, 1, nil), t.TempDir()
 	c.createTask()
-	c.requireOutput("An operator set", "settings", "set", "grouping.min_publication_clients=4")
+	c.requireOutput("An operator set", "settings", "set", "grouping.min_publication_clients=4", "grouping.min_release_clients=4")
 	publishUpdates := func(prefix string) (manifest api.Manifest, group uint64) {
 		for index := range 4 {
 			_, receipt := c.contributeUpdate(0, fmt.Sprint(prefix, index))
