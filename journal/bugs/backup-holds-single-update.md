@@ -8,4 +8,4 @@
 
 **No fix exists** that keeps O06: a backup must restore every acknowledged update. Encrypting it would need a key outside the backup and the cluster, since a restore needs nothing else.
 
-**Test.** `TestBackupOmitsUpdateOfOnlyContributor` is an expected failure.
+**Test.** `TestBackupAloneDoesNotRevealUpdateOfOnlyContributor` is an expected failure.
