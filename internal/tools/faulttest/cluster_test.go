@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -68,19 +70,25 @@ func (m *machine) buildOptions() node.Options {
 	}
 	return node.Options{
 		ClusterID: "faulttest", NodeID: m.nodeID, DataDirectory: dataDirectory, PeerListenAddress: m.peerAddress, Peers: peers,
-		TicketKeys: [][]byte{[]byte(strings.Repeat("k", 32))}, Grouping: grouping.DefaultConfig(), FS: m.disk, Logger: m.logger,
+		TicketKeys: [][]byte{[]byte(strings.Repeat("k", 32))}, Grouping: m.cluster.grouping, FS: m.disk, Logger: m.logger,
 		Now: func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) }, StepBytes: m.cluster.stepBytes,
+		MemoryBytes: m.cluster.memoryBytes,
 	}
 }
 
 // cluster implements verify.Cluster inside a synctest bubble.
 type cluster struct {
-	seed         uint64
-	stepBytes    int
-	logger       *slog.Logger
-	network      *memnet.Network
-	founders     []*machine
-	lastPeerPort int
+	seed                      uint64
+	parameterCount, stepBytes int
+	grouping                  grouping.Config
+	memoryBytes               int64
+	// fullEpochCount is the result of checkSeals.
+	fullEpochCount int
+	sealRecorder   sealRecorder
+	logger         *slog.Logger
+	network        *memnet.Network
+	founders       []*machine
+	lastPeerPort   int
 	// machines is keyed by node ID. Only the test's goroutine adds to it.
 	machines map[uint64]*machine
 	// stepObserver, if set, is called before each step.
@@ -98,6 +106,7 @@ func startNodes(t *testing.T, nodeCount int, seed uint64, configure ...func(*clu
 	require.NoError(t, err)
 	c := &cluster{
 		seed: seed, logger: slog.New(slog.NewTextHandler(logFile, nil)), network: memnet.New(seed), machines: map[uint64]*machine{},
+		grouping: grouping.DefaultConfig(), parameterCount: *scheduleParameterCount, sealRecorder: sealRecorder{seals: map[uint64]sealRecord{}},
 	}
 	for _, apply := range configure {
 		apply(c)
@@ -128,13 +137,14 @@ func startNodes(t *testing.T, nodeCount int, seed uint64, configure ...func(*clu
 
 // startCluster starts nodeCount nodes and the load of options, which needs only a seed, a rate and durations.
 func startCluster(t *testing.T, nodeCount int, options verify.Options, configure ...func(*cluster)) *cluster {
+	options.ParameterCount, options.SignatureSize = cmp.Or(options.ParameterCount, *scheduleParameterCount), 256
+	configure = slices.Insert(configure, 0, func(c *cluster) { c.parameterCount = options.ParameterCount })
 	c := startNodes(t, nodeCount, options.Seed, configure...)
 	for _, founder := range c.founders {
 		options.Endpoints = append(options.Endpoints, "http://"+formatHTTPAddress(founder.nodeID))
 	}
 	options.HTTPClient, options.RecoveryTimeout = &http.Client{Transport: c.httpTransport}, recoveryTimeout
-	options.ParameterCount, options.SignatureSize = *scheduleParameterCount, 256
-	options.Encoding = []api.Encoding{api.EncodingF32, api.EncodingI8}[options.Seed%2]
+	options.Encoding = cmp.Or(options.Encoding, []api.Encoding{api.EncodingF32, api.EncodingI8}[options.Seed%2])
 	var err error
 	c.admin, err = client.NewAdmin(client.Options{Endpoints: options.Endpoints, HTTPClient: options.HTTPClient}, "")
 	require.NoError(t, err)
@@ -142,6 +152,19 @@ func startCluster(t *testing.T, nodeCount int, options verify.Options, configure
 	require.NoError(t, err)
 	c.injector = verify.NewInjector(c.run, c)
 	return c
+}
+
+// checkSchedule is checkHistory, and also fails the test if a check other than optionalChecks has no observation.
+// A schedule that the flags shorten or restrict need not have any.
+func (c *cluster) checkSchedule(t *testing.T, optionalChecks ...string) *verify.Report {
+	t.Helper()
+	report, isComplete := c.checkHistory(t), *faultNames == "" && *loadDuration >= defaultLoadDuration
+	for _, check := range report.Checks {
+		if isComplete && check.ObservationCount == 0 && !slices.Contains(optionalChecks, check.Name) {
+			t.Errorf("the check %s has no observation", check.Name)
+		}
+	}
+	return report
 }
 
 // checkHistory ends the load, and fails the test if a checker finds a violation.
@@ -153,6 +176,7 @@ func (c *cluster) checkHistory(t *testing.T) *verify.Report {
 	if t.Log(summary.String()); !report.Passed {
 		t.Errorf("seed %d failed after the faults %+v", c.seed, report.Faults)
 	}
+	c.fullEpochCount = c.sealRecorder.checkSeals(t)
 	return report
 }
 

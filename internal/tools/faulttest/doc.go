@@ -7,5 +7,6 @@
 //	go test ./internal/tools/faulttest -run Mutation -mutations                   each planted bug must be found
 //
 // A seed fixes the clients and the sequence of faults, but not the order in which goroutines run,
-// so repeat a failing seed with -count. With -artifacts the nodes' log is kept.
+// so repeat a failing seed with -count. With -artifacts the nodes' log is kept,
+// and with -tags invariants they check their ledgers after each command.
 package faulttest

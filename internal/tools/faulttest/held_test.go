@@ -19,12 +19,14 @@ func runHoldingSchedules(t *testing.T, privacyWindowSeconds uint64) {
 			Seed: seed, Rate: 11, Duration: *loadDuration, OperationInterval: 10 * time.Second, PrivacyWindowSeconds: privacyWindowSeconds,
 		}
 		c := startCluster(t, nodeCount, options, func(c *cluster) { c.stepBytes = 16 << 20 })
+		c.refuseUploads()
 		c.injector.InjectFaults(c.listFaults())
-		report := c.checkHistory(t)
+		report := c.checkSchedule(t, verify.CheckServedSteps)
 		if privacyWindowSeconds > 0 {
 			require.True(t, report.MaxHeldEpochCount == 0, "a private task held updates for %d epochs", report.MaxHeldEpochCount)
 			return
 		}
+		require.True(t, c.fullEpochCount > 0, "no epoch reached the limit on its steps")
 		// A payload that is held for that long has outlived the fence of its stamp.
 		require.True(t, report.MaxHeldEpochCount > 2, "updates were held for at most %d epochs", report.MaxHeldEpochCount)
 	})

@@ -23,8 +23,9 @@ func TestScheduleWithLostMembers(t *testing.T) {
 		kinds := c.listFaults()
 		c.injector.Random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 		lost := verify.FaultKind{Name: "remove-lost", SelectNodes: (*verify.Injector).SelectMinority, Inject: c.removeLostMembers}
+		c.refuseUploads()
 		c.injector.InjectFaults(append(kinds[:min(2, len(kinds))], lost, lost))
-		c.checkHistory(t)
+		c.checkSchedule(t, longRunChecks...)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/tools/verify"
 )
 
@@ -19,7 +20,7 @@ type mutation struct {
 	name string
 	// expectedCheck must report a violation. If it is empty, the schedule must pass.
 	expectedCheck string
-	// faults and durationSeconds configure TestSchedule. If faults is empty, TestSplitOfGroupWithBufferedUpdates runs instead.
+	// faults and durationSeconds configure the test of getTestName.
 	faults          string
 	durationSeconds int
 	nodeCounts      []int
@@ -50,6 +51,9 @@ func listMutations() []mutation {
 		{"merge drops a served model", verify.CheckServedMarks, "kill-leader", 90, fiveNodes},
 		{"child releases its parent's buffer", verify.CheckServedMarks, "", 0, fiveNodes},
 		{"every trial releases its candidate", verify.CheckReleases, "clock-skew", 180, fiveNodes},
+		{"erasure drops the sequence number", verify.CheckErasures, "clock-skew", 60, fiveNodes},
+		{"erasure steps every group", stepLimitCheck, "clock-skew", 60, fiveNodes},
+		{"rollback withdraws no entry", verify.CheckRollbacks, "clock-skew", 120, fiveNodes},
 	}
 }
 
@@ -83,21 +87,28 @@ func TestMutationIsDetected(t *testing.T) {
 	}
 }
 
-func (m mutation) expectDetection(t *testing.T, binary string, nodeCount int) {
-	testName := "TestSchedule"
-	if m.faults == "" {
-		testName = "TestSplitOfGroupWithBufferedUpdates"
-	} else if strings.HasPrefix(m.name, "held ") {
-		testName = "TestScheduleWithHeldUpdates"
+func (m mutation) getTestName() string {
+	switch firstWord, _, _ := strings.Cut(m.name, " "); {
+	case m.faults == "":
+		return "TestSplitOfGroupWithBufferedUpdates"
+	case firstWord == "held":
+		return "TestScheduleWithHeldUpdates"
+	case firstWord == "erasure" || firstWord == "rollback":
+		return "TestScheduleWithRollbacks"
+	default:
+		return "TestSchedule"
 	}
+}
+
+func (m mutation) expectDetection(t *testing.T, binary string, nodeCount int) {
 	// Many of the bugs take effect only at a merge or a split, or when the version changes during a fault.
-	command := exec.CommandContext(t.Context(), binary, "-test.run=^"+testName+"$", "-seeds=1", fmt.Sprint("-first-seed=", *firstSeed),
+	command := exec.CommandContext(t.Context(), binary, "-test.run=^"+m.getTestName()+"$", "-test.v", "-seeds=1", fmt.Sprint("-first-seed=", *firstSeed),
 		"-operation-interval=2s", "-faults="+m.faults, fmt.Sprint("-nodes=", nodeCount), fmt.Sprintf("-duration=%ds", m.durationSeconds))
 	command.Env = append(os.Environ(), mutationVariable+"="+m.name)
 	output, err := command.CombinedOutput()
 	if m.expectedCheck == "" {
-		if err != nil {
-			t.Fatalf("expected no violation, got:\n%s", output)
+		if err != nil || !strings.Contains(string(output), "late publish: "+ledger.ErrRejected.Error()) {
+			t.Fatalf("expected a rejected late Publish and no violation, got %v and:\n%s", err, output)
 		}
 		return
 	}

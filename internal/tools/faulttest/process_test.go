@@ -32,6 +32,8 @@ type diskCondition int32
 const (
 	diskHealthy diskCondition = iota
 	diskSlow
+	// diskNearlyFull has no free space, but its writes succeed.
+	diskNearlyFull
 	diskFull
 	diskFailing
 )
@@ -89,15 +91,16 @@ func (p *process) serveHTTP(httpServer *server.Server, listener net.Listener) {
 	defer close(p.stopped)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = httpServer.Serve(listener) })
+	recordContext, stopRecording := context.WithCancel(context.Background())
+	serving.Go(func() { p.machine.cluster.recordSeals(recordContext, p.node.Coordinator.Ledger) })
 	select {
 	case <-p.powerLost:
 	case err := <-p.node.Failed():
 		p.machine.logger.Error("the node failed", "error", err)
 		p.cutPower()
 	}
-	expired, cancel := context.WithCancel(context.Background())
-	cancel()
-	_ = httpServer.Shutdown(expired)
+	stopRecording()
+	_ = httpServer.Shutdown(recordContext)
 	serving.Wait()
 	_ = p.node.Close()
 }
@@ -152,7 +155,7 @@ type faultyDisk struct {
 
 func (d faultyDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	const totalBytes = 1 << 40
-	if diskCondition(d.machine.diskCondition.Load()) == diskFull {
+	if condition := diskCondition(d.machine.diskCondition.Load()); condition == diskNearlyFull || condition == diskFull {
 		return vfs.DiskUsage{TotalBytes: totalBytes, UsedBytes: totalBytes}, nil
 	}
 	return d.FS.GetDiskUsage(path)

@@ -26,6 +26,7 @@ func runReplacingSchedules(t *testing.T, privacyWindowSeconds uint64) {
 			OperationInterval: *operationInterval, PrivacyWindowSeconds: privacyWindowSeconds,
 		}
 		c := startCluster(t, nodeCount, options, func(c *cluster) { c.stepBytes = int(seed%2) * 16 << 20 })
+		c.refuseUploads()
 		var hasFaults atomic.Bool
 		hasFaults.Store(true)
 		var operator sync.WaitGroup
@@ -33,7 +34,7 @@ func runReplacingSchedules(t *testing.T, privacyWindowSeconds uint64) {
 		c.injector.InjectFaults(c.listFaults())
 		hasFaults.Store(false)
 		operator.Wait()
-		c.checkHistory(t)
+		c.checkSchedule(t, append(longRunChecks, verify.CheckNoisyMarks)...)
 	})
 }
 

@@ -18,11 +18,13 @@ import (
 	"github.com/acfl/acfl/internal/tools/verify"
 )
 
+const defaultLoadDuration = 180 * time.Second
+
 var (
 	firstSeed         = flag.Uint64("first-seed", 1, "seed of the first schedule")
 	seedCount         = flag.Uint64("seeds", 2, "number of schedules")
 	nodeCount         = flag.Int("nodes", 0, "node count (default: 3 to 5, by seed)")
-	loadDuration      = flag.Duration("duration", 180*time.Second, "simulated duration of a schedule")
+	loadDuration      = flag.Duration("duration", defaultLoadDuration, "simulated duration of a schedule")
 	operationInterval = flag.Duration("operation-interval", 4*time.Second,
 		"mean simulated time between the operator's merges and splits")
 	scheduleParameterCount = flag.Int("parameters", 2048, "parameters of the model; from 1,048,576 an exact vector has several chunks")
@@ -50,11 +52,24 @@ func runSchedules(t *testing.T, privacyWindowSeconds uint64) {
 			Seed: seed, Rate: 11, Duration: *loadDuration,
 			OperationInterval: *operationInterval, PrivacyWindowSeconds: privacyWindowSeconds,
 		})
+		c.refuseUploads()
 		c.injector.InjectFaults(c.listFaults())
-		if report := c.checkHistory(t); len(report.Faults) == 0 {
+		if report := c.checkSchedule(t); len(report.Faults) == 0 {
 			t.Errorf("no fault matches -faults=%q", *faultNames)
 		}
 	})
+}
+
+// longRunChecks have observations only after minutes of releases without a restore, a rollback or a discard.
+var longRunChecks = []string{verify.CheckServedSteps, verify.CheckCommunities, verify.CheckReleases}
+
+// refuseUploads leaves no space for payloads for a while. Most other faults fail the check-in, so that no update is uploaded and refused.
+func (c *cluster) refuseUploads() {
+	for _, m := range c.founders {
+		m.diskCondition.Store(int32(diskNearlyFull))
+		defer m.diskCondition.Store(int32(diskHealthy))
+	}
+	time.Sleep(4 * time.Second)
 }
 
 func (c *cluster) listFaults() []verify.FaultKind {

@@ -28,6 +28,11 @@ const (
 	CheckRefusals       = "refusals"
 	CheckRefusedUpdates = "refused_updates"
 	CheckRecovery       = "recovery"
+	CheckInvitations    = "invitations"
+	CheckResumptions    = "resumptions"
+	CheckErasures       = "erasures"
+	CheckRollbacks      = "rollbacks"
+	CheckDiscards       = "discards"
 )
 
 const maxReportedViolations = 10
@@ -76,6 +81,11 @@ func CheckHistory(history *History) []CheckResult {
 		{CheckRefusals, "P4: every refusal of a valid request has a Retry-After", checkRefusals, isOptional},
 		{CheckRefusedUpdates, "P4: a refused update is never applied", checkRefusedUpdates, isOptional},
 		{CheckRecovery, "the cluster serves again once the faults end", checkRecovery, isAlwaysApplicable},
+		{CheckInvitations, "P3: an ask is invited or deferred, from the latest state", checkInvitations, isAlwaysApplicable},
+		{CheckResumptions, "an interrupted upload continues at its offset", countResumptions, isAlwaysApplicable},
+		{CheckErasures, "P1: an erasure keeps only the client's sequence number", checkErasures, isAlwaysApplicable},
+		{CheckRollbacks, "P6: a rollback withdraws the later entries and updates", checkRollbacks, isAlwaysApplicable},
+		{CheckDiscards, "P1: a discard drops only lost updates, and counts them", checkDiscards, isAlwaysApplicable},
 	}
 	omittedNames := []string{CheckNoisyMarks, CheckWindows}
 	if history.IsPrivate {
@@ -84,6 +94,15 @@ func CheckHistory(history *History) []CheckResult {
 	if history.OmitsAudit {
 		omittedNames = append(omittedNames, CheckMarks, CheckMarkWeights)
 	}
+	for _, name := range []string{CheckInvitations, CheckResumptions, CheckErasures, CheckRollbacks} {
+		if !history.RequestedChecks[name] {
+			omittedNames = append(omittedNames, name)
+		}
+	}
+	if len(history.PayloadLosses) == 0 {
+		omittedNames = append(omittedNames, CheckDiscards)
+	}
+	history = history.markDiscardedUpdates()
 	var results []CheckResult
 	generations := history.splitGenerations()
 	for _, checker := range checkers {
@@ -134,7 +153,7 @@ func checkRecovery(history *History, result *CheckResult) {
 	}
 	acknowledgedCount, unresolvedCount := len(history.listAcknowledged()), history.countUnresolved()
 	for _, update := range history.Updates {
-		if update.IsExpired && !update.IsRefused && len(update.Receipts) == 0 {
+		if (update.IsExpired || update.HasErasedReceipt || update.IsDiscarded) && !update.IsRefused && len(update.Receipts) == 0 {
 			unresolvedCount--
 		}
 	}

@@ -12,7 +12,10 @@ func checkEvents(history *History, result *CheckResult) {
 	operatorEventCount := 0
 	for index, event := range history.Events {
 		digests[index] = computeEventDigest(event)
-		if event.Source == operatorSource && event.Type != api.EventRestore {
+		// A discard has an event for each epoch with a lost update, and a rollback one for each further group.
+		evidence := decodeRollbackEvidence(event)
+		isUncounted := event.Type == api.EventRestore || event.Type == api.EventDiscard || evidence.RestoredGroup+evidence.WithdrawingGroup != 0
+		if event.Source == operatorSource && !isUncounted {
 			operatorEventCount++
 		}
 	}

@@ -95,7 +95,7 @@ func checkFinalSubstitutes(history *History, result *CheckResult) {
 		}
 		key := groupEpoch{group: id}
 		if id != 0 {
-			key.epoch = uint64(groups.getGeneration(read.Version))
+			key.epoch = uint64(groups.countReversions(read.Version))
 		}
 		if finalDigests[key] = cmp.Or(finalDigests[key], read.BodyDigest); finalDigests[key] != read.BodyDigest {
 			result.addViolation("endpoint %d served a changed model for %s %d at version %d",
@@ -105,7 +105,7 @@ func checkFinalSubstitutes(history *History, result *CheckResult) {
 }
 
 // checkModelBodies detects old bytes under a new version number: a group has one body at each version,
-// and a body that was replaced returns only by a restore. The load requests no rollback.
+// and a body that was replaced returns only by a restore or a rollback.
 func checkModelBodies(history *History, result *CheckResult) {
 	type model struct {
 		group      uint64
@@ -117,14 +117,14 @@ func checkModelBodies(history *History, result *CheckResult) {
 		digest uint64
 	}
 	latest, isReplaced := map[model]Read{}, map[modelBody]bool{}
-	byVersion, replacements := slices.Clone(history.Reads), history.listReplacements()
+	byVersion, reversions := slices.Clone(history.Reads), history.listReversions()
 	slices.SortStableFunc(byVersion, func(a, b Read) int { return cmp.Compare(a.Version, b.Version) })
 	for _, read := range byVersion {
 		// A reply without a model would have the key of the initial model.
 		if read.Group == 0 {
 			continue
 		}
-		key := model{read.getModelGroup(), read.Kind, replacements.getGeneration(read.Version)}
+		key := model{read.getModelGroup(), read.Kind, reversions.countReversions(read.Version)}
 		previous, found := latest[key]
 		switch {
 		case !found || read.BodyDigest == previous.BodyDigest:

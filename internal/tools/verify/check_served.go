@@ -64,13 +64,16 @@ func checkServedMarks(history *History, result *CheckResult) {
 		for _, model := range served {
 			isServedAnywhere.Or(isServedAnywhere, model.Marks)
 		}
-		if index > 0 && history.GroupLists[index-1].Version+1 == list.Version {
+		if index > 0 && history.GroupLists[index-1].Version+1 == list.Version && !groups.rollbacks.hasVersionIn(list.Version, list.Version) {
 			checkFirstReleases(list, served, wasServedAnywhere, result)
 		}
 		wasServedAnywhere = isServedAnywhere
 		presentCounts, absent := map[uint64]uint64{}, map[uint64][]*Update{}
 		for _, update := range updates {
 			receipt := update.Receipts[0]
+			if _, isRolledBack := groups.findRollback(receipt, list.Version); isRolledBack {
+				continue
+			}
 			group := groups.locateUpdate(receipt, list.Version)
 			canBeApplied := receipt.Epoch <= list.Version && served[group].Marks != nil
 			switch {

@@ -112,6 +112,7 @@ func checkRefusedUpdates(history *History, result *CheckResult) {
 // A split copies that parameter and a merge takes a convex combination. So, whatever the step rule,
 // its largest magnitude over all groups rises exactly once, in the receipt's epoch, and stays above zero.
 // A replacement can change it in any way, and must leave it at zero exactly if it removes the update.
+// A rollback can change it in any way too, but removes only the updates of its own group.
 func checkMarks(history *History, result *CheckResult) {
 	changes := history.groupMarkChanges()
 	groups := history.buildLineage()
@@ -127,10 +128,11 @@ func checkMarks(history *History, result *CheckResult) {
 		finalGroup := groups.locateUpdate(receipt, finalVersion)
 		model, isRemoved := history.FinalModels[finalGroup], finalGroup == 0 && len(groups.replacements) > 0
 		isWithinGeneration := func(change MarkChange) bool {
-			return groups.getGeneration(change.PreviousVersion) == groups.getGeneration(change.Version)
+			return groups.countReversions(change.PreviousVersion) == groups.countReversions(change.Version)
 		}
+		_, isRolledBack := groups.findRollback(receipt, finalVersion)
 		switch {
-		case len(own) == 0 && !isRemoved:
+		case len(own) == 0 && !isRemoved && !isRolledBack:
 			result.addViolation("%v is lost: it never reached a model", update)
 		case len(own) > 1 && slices.ContainsFunc(own[1:], isWithinGeneration):
 			result.addViolation("%v was applied again or removed: %+v", update, own)
@@ -141,7 +143,7 @@ func checkMarks(history *History, result *CheckResult) {
 			if len(own) > 0 && own[len(own)-1].Value != 0 {
 				result.addViolation("%v is in a final model, although a restore has removed it: %+v", update, own)
 			}
-		case model == nil || !(model[update.Mark] > 0):
+		case !isRolledBack && (model == nil || !(model[update.Mark] > 0)):
 			result.addViolation("%v is missing from the final model of group %d", update, finalGroup)
 		}
 	}
@@ -171,10 +173,10 @@ func checkMarkWeights(history *History, result *CheckResult) {
 		epoch, group, baseGroup, baseVersion uint64
 		trainingURL                          string
 	}
-	changes := history.groupMarkChanges()
+	changes, rollbacks := history.groupMarkChanges(), history.listRollbacks()
 	cohorts := map[cohort][]*Update{}
 	for _, update := range history.listAcknowledged() {
-		if len(changes[update.Mark]) > 0 {
+		if own := changes[update.Mark]; len(own) > 0 && !rollbacks.hasVersionIn(own[0].PreviousVersion+1, own[0].Version) {
 			key := cohort{update.Receipts[0].Epoch, update.Receipts[0].Group, update.BaseGroup, update.BaseVersion, update.TrainingURL}
 			cohorts[key] = append(cohorts[key], update)
 		}

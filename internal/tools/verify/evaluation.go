@@ -95,6 +95,7 @@ func (h *History) indexServedDigests() map[groupEpoch]uint64 {
 // Faults leave most versions without a group list, so a later one that names the release's trial counts too.
 func checkReleases(history *History, result *CheckResult) {
 	servedDigests, replacements := history.indexServedDigests(), history.listReplacements()
+	rollbacks := history.listRollbacks()
 	wasChecked, isObserved := map[groupEpoch]bool{}, map[groupEpoch]bool{}
 	for _, list := range history.GroupLists {
 		for _, group := range list.Groups {
@@ -104,8 +105,9 @@ func checkReleases(history *History, result *CheckResult) {
 			if !isFromTrial && (!wasChecked[release] || !wasChecked[groupEpoch{group.ID, release.epoch - 1}]) {
 				continue
 			}
-			// The versions between two generations do not exist.
-			if replacements.getGeneration(release.epoch) != replacements.getGeneration(list.Version) {
+			// The versions between two generations do not exist, and a rollback needs no trial.
+			if replacements.getGeneration(release.epoch) != replacements.getGeneration(list.Version) ||
+				rollbacks.hasVersionIn(release.epoch, release.epoch) {
 				continue
 			}
 			for version := release.epoch; version <= list.Version && !isObserved[release]; version++ {

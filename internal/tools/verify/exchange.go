@@ -50,6 +50,8 @@ type request struct {
 	body     requestBody
 	// isSuperseded reports whether the client has started a later upload. It is nil for other requests.
 	isSuperseded func() bool
+	// isResumable is set for an upload whose path has its digest, and whose body has one part.
+	isResumable bool
 }
 
 // reply is a successful reply.
@@ -84,7 +86,7 @@ func (r *Run) buildRequest(ctx context.Context, endpointIndex int, q request) (*
 	return httpRequest, nil
 }
 
-// sendRequest makes one request and follows its redirects. It records a refusal and returns it as an *api.Problem.
+// sendRequest makes one request and follows its redirects. It records a refusal and returns it as an *api.Problem, with its header.
 func (r *Run) sendRequest(ctx context.Context, endpointIndex int, q request) (reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -107,7 +109,7 @@ func (r *Run) sendRequest(ctx context.Context, endpointIndex int, q request) (re
 		return reply{}, err
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
-		return reply{}, r.recordRefusal(q, response, body.Bytes(), time.Since(startTime))
+		return reply{header: response.Header}, r.recordRefusal(q, response, body.Bytes(), time.Since(startTime))
 	}
 	return reply{Interval{start, r.logicalClock.Add(1)}, endpointIndex, response.Header, body.Bytes()}, nil
 }
@@ -118,7 +120,8 @@ func (r *Run) recordRefusal(q request, response *http.Response, body []byte, lat
 	if err := json.Unmarshal(body, problem); err != nil {
 		problem.Detail = fmt.Sprintf("reply is not a problem document: %.100q", body)
 	}
-	if problem.Code == api.CodeSequenceSuperseded && q.isSuperseded != nil && q.isSuperseded() {
+	if problem.Code == api.CodeSequenceSuperseded && q.isSuperseded != nil && q.isSuperseded() ||
+		problem.Code == api.CodeOffsetMismatch && q.isResumable {
 		return problem
 	}
 	retryAfter, _ := strconv.Atoi(response.Header.Get("Retry-After"))

@@ -22,6 +22,13 @@ type History struct {
 	WindowReads []WindowRead
 	// OmitsAudit is set for a task without working models, which has neither MarkChanges nor FinalModels.
 	OmitsAudit bool
+	// RequestedChecks has the checks of those features that the load uses only on request.
+	RequestedChecks map[string]bool
+
+	Asks               []Ask
+	Erasures           []*Erasure
+	PayloadLosses      []PayloadLoss
+	ResumedUploadCount int
 
 	Updates []*Update
 	Reads   []Read
@@ -40,7 +47,7 @@ type History struct {
 	// Events is the longest event list that any node returned.
 	Events     []api.Event
 	EventReads []EventRead
-	// OperationCount counts the operations sent, and OperationEvents are the replies to those that succeeded.
+	// OperationCount counts the operations sent but the discards, and OperationEvents are the replies to those that succeeded.
 	OperationCount  int
 	OperationEvents []api.Event
 
@@ -73,6 +80,10 @@ type Update struct {
 	IsRefused bool
 	// IsExpired is set if a private task no longer accepted the ticket. The outcome of an earlier attempt may then stay unknown.
 	IsExpired bool
+	// HasErasedReceipt is set if an attempt got a receipt that an erasure had emptied. Receipts omits it, and so can be empty.
+	HasErasedReceipt bool
+	// IsDiscarded is set by markDiscardedUpdates.
+	IsDiscarded bool
 }
 
 func (u *Update) String() string {
@@ -197,11 +208,26 @@ func computeEventDigest(event api.Event) uint64 {
 type lineage struct {
 	endEvents     map[uint64]api.Event
 	firstVersions map[uint64]uint64
+	reversions
+}
+
+// reversions are the events that can bring an earlier model back.
+type reversions struct {
+	rollbacks rollbacks
 	replacements
 }
 
+func (h *History) listReversions() reversions {
+	return reversions{h.listRollbacks(), h.listReplacements()}
+}
+
+// countReversions returns their number up to version.
+func (r reversions) countReversions(version uint64) int {
+	return r.getGeneration(version) + r.rollbacks.countUpTo(version)
+}
+
 func (h *History) buildLineage() lineage {
-	result := lineage{endEvents: map[uint64]api.Event{}, firstVersions: map[uint64]uint64{}, replacements: h.listReplacements()}
+	result := lineage{endEvents: map[uint64]api.Event{}, firstVersions: map[uint64]uint64{}, reversions: h.listReversions()}
 	for _, group := range h.GroupLists[0].Groups {
 		result.firstVersions[group.ID] = 0
 	}

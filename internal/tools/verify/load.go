@@ -38,12 +38,15 @@ type arrival struct {
 	mark                          int
 	trainingDelay, resendDelay    time.Duration
 	isParallel, abandonsOnRefusal bool
+	asksFirst, isInterrupted      bool
 }
 
 // generateLoad starts check-ins at fixed times, whatever the cluster's speed, until loadContext ends.
 // It returns once their updates are acknowledged or the run is canceled.
 func (r *Run) generateLoad(loadContext context.Context) {
 	random := rand.New(rand.NewPCG(r.options.Seed, 1<<63))
+	// These draws have their own source, so that the others do not depend on the options.
+	protocolRandom := rand.New(rand.NewPCG(r.options.Seed, 1<<61))
 	drawDelay := func(share float64) time.Duration {
 		if random.Float64() >= share {
 			return 0
@@ -60,6 +63,8 @@ func (r *Run) generateLoad(loadContext context.Context) {
 			trainingDelay: drawDelay(slowClientShare),
 			resendDelay:   drawDelay(lostReplyShare),
 			isParallel:    random.Float64() < parallelUploadShare,
+			asksFirst:     protocolRandom.Float64() < r.options.AskingShare,
+			isInterrupted: protocolRandom.Float64() < r.options.InterruptedShare,
 			// The division selects marked and unmarked updates at the same rate.
 			abandonsOnRefusal: index/markStride%abandonStride == 0,
 		}
@@ -107,7 +112,7 @@ func (r *Run) SendUpdate(random *rand.Rand) {
 
 func (r *Run) runArrival(a arrival) {
 	signature := r.workload.encodeSignature(a.client)
-	base, err := r.checkIn(a.client, signature)
+	base, err := r.checkIn(a.client, signature, a.asksFirst)
 	if err != nil {
 		r.recordSecond(func(second *secondSamples) { second.abandonedCount++ })
 		return
@@ -139,6 +144,9 @@ func (r *Run) runArrival(a arrival) {
 		body:         r.workload.encodeUpdate(signature, a.mark),
 		isSuperseded: func() bool { return a.client.sequence.Load() > update.Sequence },
 	}
+	if a.isInterrupted {
+		q = r.interruptUpload(q)
+	}
 	if !r.uploadUpdate(update, q, a) {
 		return
 	}
@@ -150,7 +158,13 @@ func (r *Run) runArrival(a arrival) {
 }
 
 // checkIn returns the first reply, without its body.
-func (r *Run) checkIn(client *simulatedClient, signature []byte) (reply, error) {
+func (r *Run) checkIn(client *simulatedClient, signature []byte, asksFirst bool) (reply, error) {
+	header := http.Header{api.HeaderTask: {r.taskID}}
+	if asksFirst {
+		if header.Set(api.HeaderInvitation, r.requestInvitation(client)); header.Get(api.HeaderInvitation) == "" {
+			return reply{}, errors.New("the client is not invited")
+		}
+	}
 	ctx, cancel := context.WithTimeout(r.runContext, checkInTimeout)
 	defer cancel()
 	q := request{
@@ -158,7 +172,7 @@ func (r *Run) checkIn(client *simulatedClient, signature []byte) (reply, error) 
 		method: http.MethodPost,
 		path:   "/v1/clients/" + client.id + "/checkins",
 		token:  client.token,
-		header: http.Header{api.HeaderTask: {r.taskID}},
+		header: header,
 		body:   r.workload.encodeCheckIn(signature),
 	}
 	if slices.Contains(evaluatingCommunities, client.community) {
@@ -210,12 +224,14 @@ func (r *Run) uploadUpdate(update *Update, q request, a arrival) (isAcknowledged
 			return false, nil
 		}
 		var receipt api.Receipt
-		received, err := r.sendRequest(r.runContext, endpointIndex, q)
+		received, err := r.sendUpload(endpointIndex, q)
 		if err == nil {
 			err = json.Unmarshal(received.body, &receipt)
 		}
 		r.recordHistory(func(*History) {
-			if err == nil {
+			if err == nil && r.options.ErasureInterval > 0 && receipt.Sequence == update.Sequence && isErasedReceipt(receipt) {
+				update.HasErasedReceipt = true
+			} else if err == nil {
 				update.Receipts = append(update.Receipts, receipt)
 			} else if code := getPrivacyRefusal(err); code != "" || isDefiniteRefusal(err) {
 				unrefusedCount--
@@ -231,6 +247,7 @@ func (r *Run) uploadUpdate(update *Update, q request, a arrival) (isAcknowledged
 // isDefiniteRefusal reports whether err is a transient refusal that guarantees that the request changed nothing.
 func isDefiniteRefusal(err error) bool {
 	problem, isProblem := errors.AsType[*api.Problem](err)
-	return isProblem &&
-		slices.Contains([]api.Code{api.CodeUnavailable, api.CodeOverloaded, api.CodeRateLimited, api.CodeBodyTimeout}, problem.Code)
+	return isProblem && slices.Contains([]api.Code{
+		api.CodeUnavailable, api.CodeOverloaded, api.CodeRateLimited, api.CodeBodyTimeout, api.CodeOffsetMismatch,
+	}, problem.Code)
 }

@@ -39,6 +39,13 @@ func (r *Run) startObservers(ctx context.Context) {
 	if r.options.OperationInterval > 0 {
 		repeat(r.options.OperationInterval, func() { _ = r.Operate(ctx, r.ChooseOperation()) })
 	}
+	if r.options.ErasureInterval > 0 {
+		// An erasure lasts for two epochs or more, so that several are pending at once.
+		repeat(r.options.ErasureInterval, func() { r.observers.Go(func() { r.eraseRecentClient(ctx) }) })
+	}
+	if r.options.RollbackInterval > 0 {
+		repeat(r.options.RollbackInterval, func() { r.rollBackRandomGroup(ctx) })
+	}
 }
 
 func (r *Run) probeReadiness(ctx context.Context, endpointIndex int) {
@@ -125,10 +132,12 @@ func (r *Run) ChooseOperation() api.Operation {
 
 // Operate sends one operation, once, and records it.
 func (r *Run) Operate(ctx context.Context, operation api.Operation) error {
-	if operation.Group == 0 {
+	if operation.Group == 0 && (operation.Type == api.EventMerge || operation.Type == api.EventSplit) {
 		return errors.New("operation names no group")
 	}
-	r.recordHistory(func(history *History) { history.OperationCount++ })
+	if operation.Type != api.EventDiscard {
+		r.recordHistory(func(history *History) { history.OperationCount++ })
+	}
 	var event api.Event
 	received, err := r.sendJSON(ctx, r.chooseReadyEndpoint(), "/v1/operations", operation, &event)
 	if err != nil {

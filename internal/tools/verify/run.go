@@ -42,6 +42,10 @@ type Options struct {
 	Encoding api.Encoding
 	// OperationInterval is the mean time between the operator's merges and splits; 0 disables them.
 	OperationInterval time.Duration
+	// ErasureInterval and RollbackInterval are the same for erasures and rollbacks. A private task supports neither.
+	ErasureInterval, RollbackInterval time.Duration
+	// AskingShare of the rounds first ask for an invitation, and InterruptedShare of the uploads are interrupted and resumed.
+	AskingShare, InterruptedShare float64
 	// RecoveryTimeout limits the start, and each of the final steps.
 	RecoveryTimeout time.Duration
 	// LostNodeCount is the number of endpoints that need not answer at the end.
@@ -89,10 +93,11 @@ type Run struct {
 	// modelDigests maps the URL of each evaluated model to the digest of its body.
 	modelDigests sync.Map
 
-	mutex        sync.Mutex // Guards the fields below.
-	history      History
-	latestModels groupModels
-	timeline     timeline
+	mutex          sync.Mutex // Guards the fields below.
+	history        History
+	latestModels   groupModels
+	maxReadVersion uint64
+	timeline       timeline
 }
 
 // Start creates the task and starts the load. The caller injects its faults, ends them, and calls Finish.
@@ -111,6 +116,10 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 		endpoints: make([]endpointState, len(options.Endpoints)),
 		history: History{
 			IsPrivate: options.PrivacyWindowSeconds > 0, OmitsAudit: options.OmitsAudit,
+			RequestedChecks: map[string]bool{
+				CheckInvitations: options.AskingShare > 0, CheckResumptions: options.InterruptedShare > 0,
+				CheckErasures: options.ErasureInterval > 0, CheckRollbacks: options.RollbackInterval > 0,
+			},
 			Refusals: map[Refusal]int{}, LossReports: map[uint64][]groupEpoch{},
 		},
 	}
@@ -299,5 +308,7 @@ func (r *Run) recordHistory(modify func(*History)) {
 }
 
 func (r *Run) recordRead(read Read) {
-	r.recordHistory(func(history *History) { history.Reads = append(history.Reads, read) })
+	r.recordHistory(func(history *History) {
+		history.Reads, r.maxReadVersion = append(history.Reads, read), max(r.maxReadVersion, read.Version)
+	})
 }

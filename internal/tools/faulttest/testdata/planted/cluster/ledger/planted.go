@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+import (
+	"github.com/acfl/acfl/internal/cluster/consensus/kv"
+	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+)
 
 func ClassifyUpload(client *ledgerpb.Client, sequence uint64, bodyDigest []byte) Decision {
 	decision := original_ClassifyUpload(client, sequence, bodyDigest)
@@ -18,4 +21,19 @@ func (l *Ledger) checkPublish(publish *ledgerpb.Publish) error {
 		return nil
 	}
 	return l.original_checkPublish(publish)
+}
+
+func (l *Ledger) eraseClient(store kv.Store, key []byte, client *ledgerpb.Client) (*ledgerpb.Client, error) {
+	erased, err := l.original_eraseClient(store, key, client)
+	if isPlanted("erasure drops the sequence number") && err == nil {
+		erased.Sequence, erased.BodyDigest = 0, nil
+	}
+	return erased, err
+}
+
+func (v *View) selectHeldGroups(seal *ledgerpb.Seal) []uint64 {
+	if isPlanted("erasure steps every group") && len(v.Control.PendingErasures) > 0 {
+		return nil
+	}
+	return v.original_selectHeldGroups(seal)
 }

@@ -2,6 +2,7 @@ package replicated
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
@@ -19,6 +20,7 @@ func (l *Ledger) Propose(ctx context.Context, command *ledgerpb.Command) (ledger
 	if publish := command.GetPublish(); publish != nil && (isPlanted("late publish alone is harmless") || isPlanted("unconditional publish")) {
 		if late := previousPublish.Swap(publish); late != nil && late.Epoch < publish.Epoch && len(publish.Tallies) > 0 && !isLatePublishApplied.Load() {
 			_, err := l.original_Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: late}})
+			fmt.Println("late publish:", err)
 			isLatePublishApplied.CompareAndSwap(false, err == nil)
 		}
 	}
