@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -24,6 +25,7 @@ func TestRandomFaults(t *testing.T) {
 				for range 4 {
 					c.runFaultRound()
 				}
+				c.rollBackWithSilentPeers()
 				stopLoad()
 				c.waitForConvergence()
 				if count := len(c.listAcknowledged()); count < 20 {
@@ -80,6 +82,25 @@ func (c *testCluster) runFaultRound() {
 			c.t.Fatalf("node %d discarded an intact disk", nodeID)
 		}
 	}
+}
+
+// rollBackWithSilentPeers commits on a bare majority, and rolls back one node of it. That node then restarts
+// with those that missed the entries, and as few others as make a majority. The random steps almost never do that.
+func (c *testCluster) rollBackWithSilentPeers() {
+	nodeIDs := c.listRunning()
+	c.random.Shuffle(len(nodeIDs), func(i, j int) { nodeIDs[i], nodeIDs[j] = nodeIDs[j], nodeIDs[i] })
+	minorityCount := (len(nodeIDs) - 1) / 2
+	targetID, image, majorityCount := nodeIDs[0], c.copyDisk(nodeIDs[0]), len(nodeIDs)-minorityCount
+	c.crashNodes(nodeIDs[1 : 1+minorityCount]...)
+	c.waitUntil("a bare majority acknowledges", func() bool { return c.tryWrite(c.nodes[targetID].Replica, time.Second) == nil })
+	c.crashNodes(c.listRunning()...)
+	c.nodes[targetID].disk = image
+	c.startNodes(nodeIDs[:majorityCount]...)
+	time.Sleep(3 * recoveryGrace)
+	c.startNodes(nodeIDs[majorityCount:]...)
+	c.waitUntil("every node serves", func() bool {
+		return !slices.ContainsFunc(nodeIDs, func(nodeID uint64) bool { return c.nodes[nodeID].GetStatus().State != StateServing })
+	})
 }
 
 // beginMembershipChange starts to add the extra node, or to remove it if it exists. finish repeats the request until it has taken effect.
