@@ -30,7 +30,8 @@ func TestStoredBaseIsTheHeadAndNotTheCandidate(t *testing.T) {
 
 		node := c.getCoordinator(1)
 		group := require.Value(node.Catalog.Load(c.ctx, require.Value(node.Ledger.ReadView(c.ctx)))).Groups[c.group]
-		head, candidate := require.Value(group.Head.Model.ReadValues(c.ctx)), require.Value(group.Vectors[engine.CandidateModel].ReadValues(c.ctx))
+		head := require.Value(group.Head.Model.ReadValues(c.ctx))
+		candidate := require.Value(group.Vectors[engine.CandidateModel].ReadValues(c.ctx))
 		require.True(t, !slices.Equal(head, candidate), "the candidate equals the head")
 		stored := decodePackedOffset(require.Value(node.GetNamedModel(c.ctx, c.heads[1], "")).Body, nil)
 		headError, candidateError := tensor.SquaredDistance(stored, head), tensor.SquaredDistance(stored, candidate)

@@ -106,7 +106,8 @@ func startNodes(t *testing.T, nodeCount int, seed uint64, configure ...func(*clu
 	require.NoError(t, err)
 	c := &cluster{
 		seed: seed, logger: slog.New(slog.NewTextHandler(logFile, nil)), network: memnet.New(seed), machines: map[uint64]*machine{},
-		grouping: grouping.DefaultConfig(), parameterCount: *scheduleParameterCount, sealRecorder: sealRecorder{seals: map[uint64]sealRecord{}},
+		grouping: grouping.DefaultConfig(), parameterCount: *scheduleParameterCount,
+		sealRecorder: sealRecorder{seals: map[uint64]sealRecord{}},
 	}
 	for _, apply := range configure {
 		apply(c)

@@ -102,8 +102,9 @@ func (m mutation) getTestName() string {
 
 func (m mutation) expectDetection(t *testing.T, binary string, nodeCount int) {
 	// Many of the bugs take effect only at a merge or a split, or when the version changes during a fault.
-	command := exec.CommandContext(t.Context(), binary, "-test.run=^"+m.getTestName()+"$", "-test.v", "-seeds=1", fmt.Sprint("-first-seed=", *firstSeed),
-		"-operation-interval=2s", "-faults="+m.faults, fmt.Sprint("-nodes=", nodeCount), fmt.Sprintf("-duration=%ds", m.durationSeconds))
+	command := exec.CommandContext(t.Context(), binary, "-test.run=^"+m.getTestName()+"$", "-test.v", "-seeds=1",
+		fmt.Sprint("-first-seed=", *firstSeed), "-operation-interval=2s", "-faults="+m.faults,
+		fmt.Sprint("-nodes=", nodeCount), fmt.Sprintf("-duration=%ds", m.durationSeconds))
 	command.Env = append(os.Environ(), mutationVariable+"="+m.name)
 	output, err := command.CombinedOutput()
 	if m.expectedCheck == "" {

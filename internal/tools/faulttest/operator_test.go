@@ -31,6 +31,7 @@ func limitCaches(modelCount int) func(*cluster) {
 
 // Odd seeds have working models, and every second pair of seeds holds updates.
 func TestScheduleWithRollbacks(t *testing.T) {
+	t.Parallel()
 	runWithEachSeed(t, func(t *testing.T, seed uint64, nodeCount int) {
 		options := buildFullOptions(seed, *loadDuration/2)
 		options.RollbackInterval, options.OmitsAudit, options.ParameterCount = 10*time.Second, seed%2 == 0, roundedParameterCount
@@ -43,6 +44,7 @@ func TestScheduleWithRollbacks(t *testing.T) {
 
 // Odd seeds hold updates.
 func TestScheduleWithDiscards(t *testing.T) {
+	t.Parallel()
 	runWithEachSeed(t, func(t *testing.T, seed uint64, nodeCount int) {
 		c := startCluster(t, nodeCount, buildFullOptions(seed, *loadDuration/2), func(c *cluster) { c.stepBytes = int(seed%2) * 16 << 20 })
 		loss := verify.FaultKind{Name: "lose-payloads", SelectNodes: (*verify.Injector).SelectAll, Inject: verify.LosePayloads}

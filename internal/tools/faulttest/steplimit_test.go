@@ -50,7 +50,8 @@ func (c *cluster) recordSeals(ctx context.Context, replica *replicated.Ledger) {
 				isStepped[view.ResolveGroup(update.Group).Id] = true
 			}
 			groupCount := len(slices.DeleteFunc(slices.Clone(view.Catalog.Seeds), (*ledgerpb.Seed).GetSpare))
-			c.sealRecorder.addSeal(view.Control.Sealed.Epoch, sealRecord{len(isStepped), c.countMaxSteps(len(view.Control.Voters), groupCount)})
+			limit := c.countMaxSteps(len(view.Control.Voters), groupCount)
+			c.sealRecorder.addSeal(view.Control.Sealed.Epoch, sealRecord{len(isStepped), limit})
 		}
 		previous = view
 	}

@@ -14,8 +14,8 @@ func checkEvents(history *History, result *CheckResult) {
 		digests[index] = computeEventDigest(event)
 		// A discard has an event for each epoch with a lost update, and a rollback one for each further group.
 		evidence := decodeRollbackEvidence(event)
-		isUncounted := event.Type == api.EventRestore || event.Type == api.EventDiscard || evidence.RestoredGroup+evidence.WithdrawingGroup != 0
-		if event.Source == operatorSource && !isUncounted {
+		isSecondary := event.Type == api.EventDiscard || evidence.RestoredGroup+evidence.WithdrawingGroup != 0
+		if event.Source == operatorSource && event.Type != api.EventRestore && !isSecondary {
 			operatorEventCount++
 		}
 	}

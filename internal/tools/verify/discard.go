@@ -114,7 +114,8 @@ func checkDiscards(history *History, result *CheckResult) {
 	}
 	for _, status := range history.FinalStatuses {
 		if status.DiscardedUpdateCount != eventCount {
-			result.addViolation("node %d counts %d discarded updates, and the events %d", status.NodeID, status.DiscardedUpdateCount, eventCount)
+			result.addViolation("node %d counts %d discarded updates, and the events %d",
+				status.NodeID, status.DiscardedUpdateCount, eventCount)
 		}
 	}
 }

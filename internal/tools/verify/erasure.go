@@ -3,6 +3,7 @@ package verify
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 
@@ -19,7 +20,7 @@ type Erasure struct {
 }
 
 // eraseRecentClient erases the client of one of the last updates, which may be in flight, unpublished or held.
-func (r *Run) eraseRecentClient(ctx context.Context) {
+func (r *Run) eraseRecentClient(ctx context.Context) error {
 	const recentUpdateCount = 20
 	var erasure *Erasure
 	r.recordHistory(func(history *History) {
@@ -30,16 +31,19 @@ func (r *Run) eraseRecentClient(ctx context.Context) {
 		}
 	})
 	if erasure == nil {
-		return
+		return errors.New("no client has sent an update")
 	}
 	path := "/v1/clients/" + r.workload.clients[erasure.Client].id
-	if _, err := r.sendRequest(ctx, r.chooseReadyEndpoint(), request{kind: RequestAdmin, method: http.MethodDelete, path: path}); err != nil {
-		return
+	q := request{kind: RequestAdmin, method: http.MethodDelete, path: path}
+	if _, err := r.sendRequest(ctx, r.chooseReadyEndpoint(), q); err != nil {
+		return err
 	}
 	var status api.ClientStatus
-	if _, err := r.sendJSON(ctx, r.chooseReadyEndpoint(), path, nil, &status); err == nil {
-		r.recordHistory(func(*History) { erasure.LaterReceipt = cmp.Or(status.Receipt, &api.Receipt{}) })
+	if _, err := r.sendJSON(ctx, r.chooseReadyEndpoint(), path, nil, &status); err != nil {
+		return err
 	}
+	r.recordHistory(func(*History) { erasure.LaterReceipt = cmp.Or(status.Receipt, &api.Receipt{}) })
+	return nil
 }
 
 // isErasedReceipt reports whether receipt has only what deduplication needs.

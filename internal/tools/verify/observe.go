@@ -41,10 +41,10 @@ func (r *Run) startObservers(ctx context.Context) {
 	}
 	if r.options.ErasureInterval > 0 {
 		// An erasure lasts for two epochs or more, so that several are pending at once.
-		repeat(r.options.ErasureInterval, func() { r.observers.Go(func() { r.eraseRecentClient(ctx) }) })
+		repeat(r.options.ErasureInterval, func() { r.observers.Go(func() { _ = r.eraseRecentClient(ctx) }) })
 	}
 	if r.options.RollbackInterval > 0 {
-		repeat(r.options.RollbackInterval, func() { r.rollBackRandomGroup(ctx) })
+		repeat(r.options.RollbackInterval, func() { _ = r.rollBackRandomGroup(ctx) })
 	}
 }
 

@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // rollBackRandomGroup requests the rollback to any checkpoint of the last group list.
-func (r *Run) rollBackRandomGroup(ctx context.Context) {
+func (r *Run) rollBackRandomGroup(ctx context.Context) error {
 	var operations []api.Operation
 	r.recordHistory(func(history *History) {
 		for _, group := range history.GroupLists[len(history.GroupLists)-1].Groups {
@@ -22,9 +23,21 @@ func (r *Run) rollBackRandomGroup(ctx context.Context) {
 			}
 		}
 	})
-	if len(operations) > 0 {
-		_ = r.Operate(ctx, operations[rand.N(len(operations))])
+	if len(operations) == 0 {
+		return errors.New("no group has released a model")
 	}
+	return r.Operate(ctx, operations[rand.N(len(operations))])
+}
+
+// ensureRollback follows the load, whose faults can fail every request for one.
+func (r *Run) ensureRollback(ctx context.Context) error {
+	if slices.ContainsFunc(r.history.OperationEvents, func(event api.Event) bool { return event.Type == api.EventRollback }) {
+		return nil
+	}
+	if _, err := r.readAllModels(ctx, r.chooseReadyEndpoint()); err != nil {
+		return err
+	}
+	return r.rollBackRandomGroup(ctx)
 }
 
 // rollbackEvidence is that of the events of a rollback. The first has Entry, and each other one of the groups.

@@ -205,6 +205,12 @@ func (r *Run) Finish() *Report {
 			return ctx.Err()
 		}
 	})
+	if r.options.ErasureInterval > 0 {
+		r.runFinalStep("erase a client", r.eraseRecentClient)
+	}
+	if r.options.RollbackInterval > 0 {
+		r.runFinalStep("roll a group back", r.ensureRollback)
+	}
 	r.runFinalStep("publish the accepted updates", r.publishEpoch)
 	r.runFinalStep("read the models", func(ctx context.Context) (err error) {
 		r.history.FinalModels, err = r.readAllModels(ctx, r.chooseReadyEndpoint())
