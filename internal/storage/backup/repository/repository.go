@@ -75,7 +75,7 @@ type Repository struct {
 }
 
 // Series identifies the backups of one task and of its restores, among those of other tasks that have had its name.
-// The ID of the default task depends only on its model, so a new cluster can repeat it.
+// A default task can have the ID of its model, which another cluster can repeat.
 type Series struct {
 	TaskID string `json:"task_id"`
 	// OriginID is that of api.TaskSummary.
