@@ -11,16 +11,17 @@ import (
 )
 
 // limitGroupCount returns pool with max_groups lowered to maxCount, so that a split replaces a weaker group.
+// It stays at least the group count, since the reviewer replaces no group above it.
 func limitGroupCount(pool *grouping.Pool, maxCount int) *grouping.Pool {
 	config := pool.GetConfig()
-	if maxCount >= config.MaxGroups {
+	if maxCount = max(maxCount, len(pool.ListGroups())); maxCount >= config.MaxGroups {
 		return pool
 	}
-	config.MaxGroups = max(1, maxCount)
+	config.MaxGroups = maxCount
 	return grouping.NewPool(config, pool.ListSeeds())
 }
 
-// retireExcessGroup returns the intent to fold the least supported group into its nearest other, if state has over maxCount groups.
+// retireExcessGroup returns the intent to fold the smallest group into its nearest other, if state has over maxCount groups.
 // A retirement destroys a model, and frees its blobs only some epochs later. So the disks are measured again before the next one.
 func retireExcessGroup(state *engine.State, maxCount int) []grouping.Intent {
 	groups := slices.Clone(state.Pool.ListGroups())
@@ -28,7 +29,7 @@ func retireExcessGroup(state *engine.State, maxCount int) []grouping.Intent {
 		return nil
 	}
 	slices.SortStableFunc(groups, func(left, right *grouping.Seed) int {
-		return cmp.Compare(left.GetState().Support, right.GetState().Support)
+		return cmp.Compare(left.GetSize(), right.GetSize())
 	})
 	for index, group := range groups {
 		successor := state.Pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool {
