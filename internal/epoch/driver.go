@@ -28,9 +28,11 @@ const (
 // driver seals and publishes epochs during one period of leadership.
 type driver struct {
 	*Runner
-	reviewer                      *backgroundReviewer
-	links                         *linkMonitor
-	scheduler                     scheduler
+	reviewer  *backgroundReviewer
+	links     *linkMonitor
+	scheduler scheduler
+	// awaitedGroups have held updates that the reviewer must see before it may fold them.
+	awaitedGroups                 []uint64
 	suspectWorkers, suspectOwners suspects
 	// lastCandidates are the nodes that the last attempt could use as workers.
 	lastCandidates []uint64

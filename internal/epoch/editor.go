@@ -70,8 +70,7 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, view *ledger.View) 
 	if len(sealed.discards) > 0 {
 		e.addDiscardOutcomes()
 	} else {
-		intents, _ = splitIntents(d.reviewer.collectIntents(ctx), sealed.getFoldLimit())
-		intents = dropPrematureFolds(sealed.view, intents)
+		intents = d.dropPrematureFolds(sealed.view, d.reviewer.collectIntents(ctx))
 		operations = listReadyOperations(d.Ledger.GetView())
 	}
 	if len(intents)+len(operations)+len(sealed.erasedClients)+len(sealed.state.ResetSeedIDs) == 0 {
@@ -199,21 +198,9 @@ func (e *editor) encodeSeeds(ctx context.Context, stepped *engine.State) (*catal
 // The dozens of merges of a new task would otherwise stall one epoch. A split only shares its parent's vectors.
 const maxFoldBytes = 128 << 20
 
-// getFoldLimit returns how many merges and retirements of the reviewer the epoch carries out.
-func (e *sealedEpoch) getFoldLimit() int {
-	return max(1, maxFoldBytes/(4*e.state.Layout.ParameterCount))
-}
-
-// splitIntents cuts intents before the first merge or retirement that would exceed foldLimit.
-func splitIntents(intents []grouping.Intent, foldLimit int) (current, later []grouping.Intent) {
-	for index, intent := range intents {
-		if isFold(intent) {
-			if foldLimit--; foldLimit < 0 {
-				return intents[:index], intents[index:]
-			}
-		}
-	}
-	return intents, nil
+// getFoldLimit returns how many merges and retirements one review may propose. One epoch carries them all out.
+func getFoldLimit(state *catalog.State) int {
+	return max(1, maxFoldBytes/(4*state.Layout.ParameterCount))
 }
 
 func isFold(intent grouping.Intent) bool {

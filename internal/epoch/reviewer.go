@@ -70,10 +70,10 @@ func newBackgroundReviewer(getGroupLimits func(*catalog.State) (int, int), logge
 	return &backgroundReviewer{getGroupLimits: getGroupLimits, logger: logger, reviewer: review.New(rand.Uint64())}
 }
 
-// startReview takes the samples of an epoch that was just published, and starts a review unless one is running or has intents left.
+// startReview takes the samples of an epoch that was just published, and starts a review unless one is running.
 func (b *backgroundReviewer) startReview(state *catalog.State, published *sealedEpoch, samples []*epochpb.Sample) error {
-	_, b.intents = splitIntents(b.intents, published.getFoldLimit())
-	if err := b.queueSamples(published, samples); err != nil || b.result != nil || len(b.intents) > 0 {
+	b.intents = nil
+	if err := b.queueSamples(published, samples); err != nil || b.result != nil {
 		return err
 	}
 	b.erasedClients = nil
@@ -117,7 +117,8 @@ func (b *backgroundReviewer) reviewInBackground(state *catalog.State) {
 		maxAddedCount, maxKeptCount := b.getGroupLimits(state)
 		intents := retireExcessGroup(state.State, maxKeptCount)
 		if len(intents) == 0 {
-			b.reviewer.CheckFold = state.CheckFold
+			b.reviewer.CheckFold, b.reviewer.MaxFoldCount = state.CheckFold, getFoldLimit(state)
+			b.reviewer.ExcludedShare = 1 - state.Settings.GetTrafficShare()
 			b.reviewer.ClientCount, b.reviewer.UpdateCount = state.View.Counters.CountActiveClients(), state.View.Counters.Applied
 			intents = b.reviewer.Review(limitGroupCount(state.Pool, maxAddedCount), state.GetTaskTime())
 		}

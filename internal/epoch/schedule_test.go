@@ -176,3 +176,10 @@ func TestLargestGroupMissesNoEpochWhileManyAreUrgentAndSpaceIsShort(t *testing.T
 		require.True(t, isDue[0] && len(isDue) == 4, "epoch %d steps the groups %v, expected group 0 and three others", epoch, isDue)
 	}
 }
+
+func TestGroupThatAFoldAwaitsIsDueWithoutCredit(t *testing.T) {
+	backlogs := map[uint64]*backlog{1: {group: 1, updateCount: 9, waitedSeconds: 9}, 2: {group: 2, updateCount: 1, isReviewed: true}}
+	limits := sealLimits{modelBytes: 1 << 30, waitLimitSeconds: 300, maxStepCount: 2, ownerCount: 1, maxHeldCount: 100}
+	isDue := new(scheduler).selectDueGroups(backlogs, limits)
+	require.True(t, !isDue[1] && isDue[2], "the due groups are %v; expected only group 2", isDue)
+}

@@ -118,6 +118,7 @@ func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (_ 
 		update.Client = grouping.ClientKey(record.Client)
 		update.Group = view.ResolveGroup(record.Group).Id
 		update.FormerGroup = view.ResolveFormerGroup(record.FormerGroup)
+		update.GapSeconds, update.PreviousGroup = record.GapSeconds, view.ResolveGroup(record.PreviousGroup).GetId()
 		update.Balance, update.Alignment, update.BaseVersion = record.Balance, record.Alignment, record.BaseVersion
 		update.IsBaseLagging, update.IsEvaluator, update.Locale = record.BaseLagging, record.Evaluator, record.Locale
 		update.IsProtected, update.WasErased = view.IsPrivate() && !record.CohortMember, record.WasErased

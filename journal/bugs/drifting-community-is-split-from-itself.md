@@ -19,3 +19,9 @@ A symmetric rule without memory would never split a nightly dialect whose data i
 Without the split, the group's centroid stayed behind, since a spare won the drifted signatures. Its new models were therefore offered to clients that had not drifted:
 `TestOfferWithoutDeviceRuleIsNoWorseThanInitialModel` had errors of 1.13 and 1.43, against the initial model's 1.04.
 A test now resets a centroid that is further from the mean of the group's latest clients than they are. A client without the device rule gets no unchecked head that has moved away from it.
+
+## A drift over days
+
+If the others keep reporting, as during an app's rollout, the split is right when it is made. The parent was then retired once it was empty.
+Each sampled client now remembers the group that it last left. A group that has lost four fifths of its clients to a younger one takes that one over, with its centroid and its candidate.
+A new leader's sample lacks that history for the clients that have already moved, and the parent is then retired as before. Test: `TestCommunityThatDriftsOverDaysKeepsItsGroup`.

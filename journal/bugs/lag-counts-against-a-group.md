@@ -15,7 +15,7 @@ Its lag is what releases have saved since its votes, plus the minimum of that tr
 |---|---|
 | A result, and a merge because results refute the group | A measurement whose lag is below `group_cost` |
 | A merge by the group's own measurements, which also refutes its split | Two such measurements, and the latest one |
-| A merge that signatures propose, of a group that they once told apart | No bounded gain that exceeds the cost with its lag added, and one of them if the group is over a day old |
+| A merge that signatures propose, of a group that they once told apart | No bounded gain that exceeds the cost, with its lag added if that is larger than `group_cost`, and one of them if the group is over a day old |
 
 A result is replaced once the group proves a gain above `group_cost`. Stored results that are clearly negative are ignored, so a task that 0.4.0 has blocked splits again.
 
@@ -29,4 +29,4 @@ The largest of a day's measurements is biased by about one standard error, which
 **Cost.** Up to 140 bytes of state for each group. Groups of a token are merged later, and some stay: they were merged by their lag.
 
 **Tests.** `TestDialectsKeepTheirGroupsWhateverTheirLag` (nights, sparse nights, held updates, a pause and a rate limit beside a drifting language),
-`TestLaggingMeasurementIsNoEvidenceAgainstAGroup`, `TestOnlyATrialOfLaterUpdatesBoundsAMeasurement`, `TestStoredResultsOfLaggingGroupsRefuteNothing`.
+`TestResumptionKeepsADialectThatWasSplitOffDuringThePause`, `TestLaggingMeasurementIsNoEvidenceAgainstAGroup`, `TestOnlyATrialOfLaterUpdatesBoundsAMeasurement`, `TestStoredResultsOfLaggingGroupsRefuteNothing`.

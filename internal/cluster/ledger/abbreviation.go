@@ -16,7 +16,7 @@ import (
 //   - Its generation, validated version, stamp, ingress and observed update count are XORed with the previous ones. Protobuf omits a zero.
 //   - Its attempt is one byte with the length of the prefix that it shares, followed by the remainder.
 //
-// An observation of an earlier sequence number also loses the receipt, which only a Duplicate verdict needs.
+// An observation of an earlier sequence number also loses the receipt, which only a Duplicate verdict needs, except for its group.
 
 const maxSharedPrefixBytes = 255
 
@@ -33,7 +33,7 @@ func EncodeCommand(command *ledgerpb.Command) ([]byte, error) {
 		xorSharedFields(accept, previous)
 		accept.Update.Attempt = abbreviateAttempt(accept.Update.Attempt, previous.GetUpdate().GetAttempt())
 		if client := accept.Observation.GetClient(); client != nil && client.Sequence < accept.Sequence {
-			client.BodyDigest, client.DeclaredDigest, client.Group, client.Epoch, client.Balance = nil, 0, 0, 0, 0
+			client.BodyDigest, client.DeclaredDigest, client.Epoch, client.Balance = nil, 0, 0, 0
 		}
 		previous = batch.Accepts[index]
 	}

@@ -57,7 +57,36 @@ func TestAbbreviationShortensAccepts(t *testing.T) {
 	}
 	command := wrapAccepts(accepts...)
 	plain := require.Value(proto.Marshal(command))
-	if savedBytes := (len(plain) - len(require.Value(EncodeCommand(command)))) / len(accepts); savedBytes < 40 {
-		t.Errorf("abbreviation saves %d bytes for each Accept, expected at least 40", savedBytes)
+	if savedBytes := (len(plain) - len(require.Value(EncodeCommand(command)))) / len(accepts); savedBytes < 38 {
+		t.Errorf("abbreviation saves %d bytes for each Accept, expected at least 38", savedBytes)
+	}
+}
+
+// A replica that has just restarted reads the record, and the others take the observation.
+func TestUpdateRecordsItsPreviousGroupWhateverItsObservation(t *testing.T) {
+	for _, formatVersion := range []uint32{BaseFormatVersion, FormatVersion} {
+		var stores []map[string]string
+		for _, observe := range []func(*harness) *ledgerpb.Observation{
+			func(*harness) *ledgerpb.Observation { return nil },
+			func(h *harness) *ledgerpb.Observation { return h.observeClient("a") },
+			func(h *harness) *ledgerpb.Observation { // As release 0.4.0 abbreviates it.
+				observation := h.observeClient("a")
+				observation.Client.Group = 0
+				return observation
+			},
+		} {
+			h := newHarnessWithFormat(t, formatVersion)
+			h.expectDecision(h.buildAccept("a", 1, "body", 1), Accepted)
+			accept := h.buildAccept("a", 2, "body", 2)
+			accept.Observation = observe(h)
+			h.expectDecision(accept, Accepted)
+			var last *ledgerpb.Update
+			h.GetView().VisitUnsealedUpdates(func(_ *ledgerpb.UpdateBatch, update *ledgerpb.Update, _ uint64) { last = update })
+			isRecorded := formatVersion == FormatVersion
+			require.True(t, (last.GapSeconds != nil) == isRecorded && (last.PreviousGroup == 1) == isRecorded,
+				"the update is %v in format %d", last, formatVersion)
+			stores = append(stores, h.dumpStore())
+			require.True(t, maps.Equal(stores[0], stores[len(stores)-1]), "the stores differ in format %d", formatVersion)
+		}
 	}
 }

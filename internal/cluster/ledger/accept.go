@@ -134,6 +134,13 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 	update := accept.Update
 	update.Group = l.view.ResolveGroup(update.Group).Id
 	update.Balance, update.WasErased = l.view.ComputeBalance(previous), previous.ErasedEpoch != 0
+	// A private task's sizes would count only its cohort, so they stay estimates.
+	if l.view.HasFormat6() && !l.view.IsPrivate() {
+		update.GapSeconds = new(grouping.ComputeGap(previous.TaskTimeMilliseconds, l.view.GetSealedTaskTime(), previous.Index == 0))
+		if update.PreviousGroup = 0; previous.Group != update.Group {
+			update.PreviousGroup = previous.Group
+		}
+	}
 	l.view.Counters.Accepted++
 	l.view.Counters.Activity.RemoveClient(previous.Index)
 	if previous.Index == 0 {

@@ -46,7 +46,9 @@ func (v *View) ObserveClient(reader Getter, client []byte) (*ledgerpb.Observatio
 // findClient returns the current record of the client of accept.
 func (l *Ledger) findClient(reader Getter, accept *ledgerpb.Accept) (*ledgerpb.Client, error) {
 	client, observation := accept.Update.Client, accept.Observation
-	if observation.GetClient() != nil && l.clientWrites.isUnchangedSince(client, observation.AcceptedUpdateCount) {
+	// Release 0.4.0 abbreviates the group, which format 6 records.
+	hasGroup := observation.GetClient().GetIndex() == 0 || observation.Client.Group != 0
+	if observation.GetClient() != nil && hasGroup && l.clientWrites.isUnchangedSince(client, observation.AcceptedUpdateCount) {
 		return observation.Client, nil
 	}
 	return l.view.ReadClient(reader, client)

@@ -11,7 +11,12 @@ func NewState() *State { return &State{Buffer: &Buffer{}} }
 
 // NewChild returns the state of a group that is split off. It has the parent's clipping limit, and none of its updates.
 func (s *State) NewChild() *State {
-	return proto.CloneOf(&State{Buffer: &Buffer{}, RecentUpdates: s.RecentUpdates, TypicalNorm: s.TypicalNorm, NormCeiling: s.NormCeiling})
+	child := proto.CloneOf(&State{Buffer: &Buffer{}, RecentUpdates: s.RecentUpdates, TypicalNorm: s.TypicalNorm, NormCeiling: s.NormCeiling})
+	// Most of these clients stay with the parent, and must not count in the child's mean weight.
+	for _, update := range child.RecentUpdates {
+		update.Age += activeAge
+	}
+	return child
 }
 
 // Restart returns the state after a rollback, which removes the buffered updates and forgets the recent ones.

@@ -18,14 +18,13 @@ type Epoch struct {
 	// during the epoch minus those that the epoch has. A group's measured rate then does not depend on when it is stepped.
 	HeldCountChanges map[uint64]int
 
-	previous     *State
-	version      uint64
-	taskTime     float64
-	plan         *grouping.Plan
-	statistics   statisticsPlan
-	updates      []grouping.Update
-	traffic      check.Traffic
-	totalSupport float64
+	previous   *State
+	version    uint64
+	taskTime   float64
+	plan       *grouping.Plan
+	statistics statisticsPlan
+	updates    []grouping.Update
+	traffic    check.Traffic
 	// These are keyed by group. batchIndexes holds the index in updates of each update of a batch.
 	reports                             map[uint64][]check.Report
 	batchIndexes                        map[uint64][]int
@@ -41,7 +40,8 @@ type Epoch struct {
 // PlanEpoch plans the version after s. It reads no model. Each update's Group must be live.
 func (s *State) PlanEpoch(updates []grouping.Update, reports []check.Report, taskTime float64) *Epoch {
 	epoch := &Epoch{
-		previous: s, version: s.Version + 1, taskTime: taskTime, plan: s.Pool.PlanEpoch(updates, taskTime), updates: updates,
+		previous: s, version: s.Version + 1, taskTime: taskTime, updates: updates,
+		plan:                s.Pool.BeginClientCounts(updates, s.ClientCount).PlanEpoch(updates, taskTime),
 		MaxFormerEntryCount: s.Pool.GetConfig().MaxGroups,
 		traffic:             s.measureTraffic(), reports: map[uint64][]check.Report{},
 		getHierarchy:    sync.OnceValue(func() *grouping.Hierarchy { return s.Pool.NewHierarchy(s.ClientCount) }),
@@ -49,9 +49,6 @@ func (s *State) PlanEpoch(updates []grouping.Update, reports []check.Report, tas
 	}
 	for _, report := range reports {
 		epoch.reports[report.Group] = append(epoch.reports[report.Group], report)
-	}
-	for _, seed := range s.Pool.ListGroups() {
-		epoch.totalSupport += seed.GetState().Support
 	}
 	epoch.planBatches()
 	if s.Privacy != nil {

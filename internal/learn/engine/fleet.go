@@ -6,24 +6,11 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/check"
-	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/metric"
 	"github.com/acfl/acfl/internal/learn/pacing"
 )
 
 // This file holds what the groups' state shows of their clients: how many they are, how often they train, and what they measure.
-
-// recordSize adds the epoch's updates to State.WeightPerSupport. The support sums the squares of the clients' gaps, so it
-// overstates a group that is paced. Every client earns the square roots at the same rate. As a ratio, their sum follows a split or a merge.
-func (e *Epoch) recordSize(seed *grouping.Seed, state *check.State) {
-	var weight, addedSupport float64
-	for _, index := range e.plan.ListServedUpdates(seed.ID) {
-		weight, addedSupport = weight+math.Sqrt(e.updates[index].GetWeight()), addedSupport+e.updates[index].GetWeight()
-	}
-	if support := max(seed.GetState().Support, addedSupport); weight > 0 {
-		state.WeightPerSupport = ((support-addedSupport)*max(state.WeightPerSupport, 1) + weight) / support
-	}
-}
 
 // recordMetrics ignores a report that does not decode, which must not stall its epoch.
 func (e *Epoch) recordMetrics(state *check.State, report check.Report) {
@@ -37,7 +24,7 @@ func (e *Epoch) recordMetrics(state *check.State, report check.Report) {
 func (s *State) computeFleetShares() map[uint64]float64 {
 	shares, totalWeight := map[uint64]float64{}, 0.0
 	for _, seed := range s.Pool.ListGroups() {
-		shares[seed.ID] = seed.GetState().Support * max(s.Groups[seed.ID].Check.WeightPerSupport, 1)
+		shares[seed.ID] = seed.GetSize()
 		totalWeight += shares[seed.ID]
 	}
 	for id := range shares {

@@ -20,12 +20,13 @@ const (
 )
 
 // computeCandidateWeight returns the folded group's weight in the successor's candidate, buffer and optimizer state.
-// It is at most change.FoldWeight. Beyond maxFoldDistance it falls with the squared distance, as a clipped delta's does.
-func (e *Editor) computeCandidateWeight(ctx context.Context, previous *grouping.Pool, change grouping.Change, byOperator bool) (float32, error) {
+// It is at most change.FoldWeight. Beyond maxFoldDistance it falls with the squared distance, as a clipped delta's does,
+// unless isTrusted is set and the folded group is the larger.
+func (e *Editor) computeCandidateWeight(ctx context.Context, previous *grouping.Pool, change grouping.Change, isTrusted bool) (float32, error) {
 	weight := float64(change.FoldWeight)
 	if change.Type == api.EventRetire {
 		weight = min(weight, maxRetirementWeight)
-	} else if byOperator && weight > 0.5 {
+	} else if isTrusted && weight > 0.5 {
 		return change.FoldWeight, nil // The successor can be untrained, and most clients need the folded model.
 	}
 	reader := vectorReader{ctx: ctx}

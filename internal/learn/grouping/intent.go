@@ -34,6 +34,10 @@ type Intent struct {
 	Evidence         json.RawMessage
 	// ByOperator is set for an operator's request. No test has then shown the groups of a merge to be alike.
 	ByOperator bool
+	// HasDepartedClients is set for the retirement of a group whose clients are mostly absent. They do not count for the successor.
+	HasDepartedClients bool
+	// ReplacesSuccessor is set for the merge of a group that has all the clients of Successor. That takes its centroid and its candidate.
+	ReplacesSuccessor bool
 
 	// The reviewer sets the remaining fields, for a split or a refit.
 
@@ -149,7 +153,7 @@ func (p *Pool) renewSpares(fadedID, nextSeedID uint64, now float64) *Pool {
 	return NewPool(p.config, seeds)
 }
 
-// foldGroup removes group. Its model is folded into the successor's by support. A merge also
+// foldGroup removes group. Its model is folded into the successor's by size. A merge also
 // combines the centroids; a retirement leaves the successor's where its own clients are.
 func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Change, error) {
 	successorID := intent.Successor
@@ -175,7 +179,14 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	from, to := group.state, next.state
 	change.Successor = successorID
 	change.FoldWeight = computeFoldWeight(from, to)
-	to.Support += from.Support
+	if change.Type == api.EventMerge {
+		to.Support += from.Support
+	}
+	// The next update of each of these clients names the successor as its previous group.
+	if !intent.HasDepartedClients {
+		to.addClients(from.getSize())
+		to.InheritedClientCount += from.InheritedClientCount
+	}
 	to.Revision++
 	to.addTransition(from.Transition)
 	to.addSplitResults(from.SplitResults...)
@@ -184,7 +195,10 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	for _, count := range from.Locales {
 		to.addLocale(count.Locale, count.Mass, count.ClientMask, count.ClientIds...)
 	}
-	if change.Type == api.EventMerge && from.CentroidMass > 0 {
+	if intent.ReplacesSuccessor {
+		change.FoldWeight = 1 - minFoldWeight
+		next.takeCentroid(group)
+	} else if change.Type == api.EventMerge && from.CentroidMass > 0 {
 		share := from.CentroidMass / (from.CentroidMass + to.CentroidMass)
 		isDistant := float64(tensor.SquaredDistance(group.GetCentroid(), successor.GetCentroid())) > to.SquaredRadius.GetValue()
 		if to.Composite = to.Composite || from.Composite || intent.ByOperator && isDistant; to.Composite {
@@ -206,8 +220,22 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	return pool, change, nil
 }
 
+// takeCentroid gives the mutable seed the centroid of source, and its boundaries against third groups.
+func (s *Seed) takeCentroid(source *Seed) {
+	from, to := source.Clone().state, s.state
+	s.Centroid, to.Boundaries = slices.Clone(source.GetCentroid()), nil
+	for index, boundary := range from.Boundaries {
+		if boundary.Neighbor != s.ID {
+			s.Centroid, to.Boundaries = append(s.Centroid, source.getDiscriminant(index)...), append(to.Boundaries, boundary)
+		}
+	}
+	to.CentroidMass, to.CentroidNoise, to.CentroidClients = from.CentroidMass, from.CentroidNoise, from.CentroidClients
+	to.SquaredRadius, to.ConfirmedClients, to.Composite = from.SquaredRadius, from.ConfirmedClients, from.Composite
+	to.ActiveAt = max(to.ActiveAt, from.ActiveAt)
+}
+
 func computeFoldWeight(folded, successor *SeedState) float32 {
-	foldedSize, successorSize := folded.Support, successor.Support
+	foldedSize, successorSize := folded.getSize(), successor.getSize()
 	if foldedSize+successorSize == 0 { // Without cohort members, only the noisy mass measures a private group.
 		foldedSize, successorSize = max(folded.Aggregator.GetMeanMass(), 0), max(successor.Aggregator.GetMeanMass(), 0)
 	}
@@ -244,6 +272,7 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 		LongestGap: group.state.LongestGap, UsualGap: group.state.UsualGap, Support: group.state.Support * intent.ChildShare,
 	}}
 	parent.state.Support -= child.state.Support
+	child.state.inheritClients(parent.state, intent.ChildShare)
 	parent.state.Revision++
 	parent.state.Composite, parent.state.Locales, parent.state.OtherLocaleMass = false, nil, 0
 	err := errors.Join(checkRevision(group, intent), p.setEstimate(parent, intent.Estimate),

@@ -154,7 +154,7 @@ func (p *Pool) FindLocaleGroup(tag string) uint64 {
 			if countLanguage, _, _ := strings.Cut(count.Locale, "-"); countLanguage != language {
 				continue
 			}
-			if support := seed.state.Support * seed.state.computeLocaleShare(count, seed.state.OtherLocaleMass); support > 0 {
+			if support := seed.GetSize() * seed.state.computeLocaleShare(count, seed.state.OtherLocaleMass); support > 0 {
 				counts = append(counts, locale.Count{Group: seed.ID, Locale: locale.Parse(count.Locale), Support: support})
 			}
 		}

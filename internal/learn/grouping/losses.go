@@ -9,8 +9,9 @@ import (
 // largest weight. So no reading of it, and no difference of two, is one client's loss, and an erasure need not change it.
 // Until then the values wait in rows, which no route shows.
 
-// A mean of losses remembers at most lossMemoryShare of the group's released mass, or minLossMemory.
-const lossMemoryShare, minLossMemory = 0.1, 8
+// A mean of losses remembers lossMemoryShare of the group's released updates, from minLossMemory to runningMemory.
+// The weights order those reports, and do not change their number.
+const lossMemoryShare, minLossMemory = 0.1, 24
 
 // recordLosses adds the losses of the epoch's updates to the seed's means.
 func (p *Plan) recordLosses(seed *seedPlan) {
@@ -40,15 +41,15 @@ func (p *Plan) recordLosses(seed *seedPlan) {
 		}
 	}
 	// The losses of a young group fall quickly, so their means remember only the end of its history.
-	maxMass := max(lossMemoryShare*seed.next.GetReleasedMass(), minLossMemory)
+	memoryCount := min(max(lossMemoryShare*float64(seed.next.state.Aggregator.GetReleasedUpdateCount()), minLossMemory), runningMemory)
 	state, minClientCount := seed.next.state, max(p.config.MinReleaseClients, 2)
-	state.ServedLoss = state.ServedLoss.addRows(served, minClientCount, maxMass)
-	state.LocalLoss = state.LocalLoss.addRows(local, minClientCount, maxMass)
-	state.WorseThanLocal = state.WorseThanLocal.addRows(worse, minClientCount, maxMass)
+	state.ServedLoss = state.ServedLoss.addRows(served, minClientCount, memoryCount)
+	state.LocalLoss = state.LocalLoss.addRows(local, minClientCount, memoryCount)
+	state.WorseThanLocal = state.WorseThanLocal.addRows(worse, minClientCount, memoryCount)
 }
 
 // addRows returns the mean after newRows, of which a client's last replaces its others. The receiver may be nil.
-func (m *RunningMean) addRows(newRows []*ClientValue, minClientCount int, maxMass float64) *RunningMean {
+func (m *RunningMean) addRows(newRows []*ClientValue, minClientCount int, memoryCount float64) *RunningMean {
 	if len(newRows) == 0 {
 		return m
 	}
@@ -73,7 +74,8 @@ func (m *RunningMean) addRows(newRows []*ClientValue, minClientCount int, maxMas
 		batch.Mass += min(row.Weight, maxWeight)
 		batch.Value += (row.Value - batch.Value) * min(row.Weight, maxWeight) / batch.Mass
 	}
-	return (&RunningMean{Value: m.GetValue(), Mass: min(m.GetMass(), maxMass)}).addValue(batch.Value, batch.Mass)
+	retainedMass := m.GetMass() * math.Exp(-float64(len(rows))/memoryCount)
+	return (&RunningMean{Value: m.GetValue(), Mass: retainedMass}).addValue(batch.Value, batch.Mass)
 }
 
 func (s *SeedState) eraseLossRows(isErased func(*ClientValue) bool) {

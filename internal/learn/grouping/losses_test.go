@@ -60,3 +60,23 @@ func TestNoChangeOfMeanLossIsOneClients(t *testing.T) {
 		}
 	})
 }
+
+func TestMeanLossForgetsByReportsWhateverTheirBalance(t *testing.T) {
+	for _, balance := range []uint32{BalanceOne, BalanceOne / 9, BalanceOne / 2500} {
+		pool := newTestPool([]float32{3, 4})
+		for round := range 25 {
+			var updates []Update
+			for client := range byte(10) {
+				update := Update{Client: ClientKey{client}, Outcome: Outcome{Group: 1}, BaseGroup: 1, Balance: balance, ServedLoss: new(float32(2))}
+				if round == 0 {
+					update.Balance, *update.ServedLoss = BalanceOne, 3
+				}
+				updates = append(updates, update)
+			}
+			pool = NewPool(pool.config, []*Seed{pool.PlanEpoch(updates, 0).AdvanceSeed(1, nil)})
+		}
+		if actual := pool.GetSeed(1).state.ServedLoss.GetValue(); actual > 2.01 {
+			t.Errorf("10 losses of 3 and 240 of 2, with the balance %d, have the mean %.3f", balance, actual)
+		}
+	}
+}

@@ -73,6 +73,7 @@ func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 		plan.recordMigration(update)
 		if group := plan.seeds[update.Group]; group != nil {
 			group.served = append(group.served, index)
+			plan.countClient(update, group.next.state)
 		}
 		if winner := plan.seeds[update.Winner]; winner != nil {
 			step.Winner, winner.won = update.Winner, append(winner.won, index)
@@ -179,6 +180,7 @@ func (p *Plan) recordActivity(seed *seedPlan) {
 	state := seed.next.state
 	decay := math.Exp2(-clampStatistic(p.now-state.FadedAt, 0) / p.config.SupportHalfLifeSeconds)
 	state.Support *= decay
+	state.scaleClientCount(math.Exp2(-clampStatistic(p.now-state.FadedAt, 0) / p.config.RetireAfterSeconds))
 	state.FadedAt = p.now
 	p.recordLocales(seed, decay)
 	indexes := seed.served

@@ -79,11 +79,11 @@ func (p *Pool) ListGroups() []*Seed {
 	return slices.DeleteFunc(slices.Clone(p.seeds), func(s *Seed) bool { return s.Spare })
 }
 
-// GetDefaultGroup returns the group with the most support. It serves clients that send no signature.
-// A private task without cohort members has no support, and the noisy mass decides.
+// GetDefaultGroup returns the group with the most clients. It serves clients that send no signature.
+// A private task without cohort members has no sizes, and the noisy mass decides.
 func (p *Pool) GetDefaultGroup() uint64 {
 	return slices.MaxFunc(p.ListGroups(), func(a, b *Seed) int {
-		return cmp.Or(cmp.Compare(a.state.Support, b.state.Support), cmp.Compare(a.state.Aggregator.GetMeanMass(), b.state.Aggregator.GetMeanMass()))
+		return cmp.Or(cmp.Compare(a.GetSize(), b.GetSize()), cmp.Compare(a.state.Aggregator.GetMeanMass(), b.state.Aggregator.GetMeanMass()))
 	}).ID
 }
 

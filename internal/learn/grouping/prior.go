@@ -38,26 +38,25 @@ type Hierarchy struct {
 
 	groups []*Seed
 	// offsets holds each group's centroid minus the trunk's.
-	offsets           map[uint64][]float32
-	clientsPerSupport float64
+	offsets      map[uint64][]float32
+	clientCounts map[uint64]float64
 }
 
 // NewHierarchy returns the hierarchy of a task that has clientCount known clients.
 func (p *Pool) NewHierarchy(clientCount uint64) *Hierarchy {
-	h := &Hierarchy{groups: p.ListGroups(), offsets: map[uint64][]float32{}}
+	h := &Hierarchy{groups: p.ListGroups(), offsets: map[uint64][]float32{}, clientCounts: map[uint64]float64{}}
 	slices.SortStableFunc(h.groups, func(a, b *Seed) int { return cmp.Compare(b.state.Support, a.state.Support) })
 	// Counting only the support above that of the first excluded group keeps the trunk continuous when ranks change.
-	var excludedSupport, trunkSupport, totalSupport float64
+	var excludedSupport, trunkSupport float64
 	if len(h.groups) > maxTrunkGroups {
 		excludedSupport = h.groups[maxTrunkGroups].state.Support
 	}
 	for rank, group := range h.groups {
-		if totalSupport += group.state.Support; rank < maxTrunkGroups {
+		if h.clientCounts[group.ID] = p.EstimateClientCount(group, clientCount); rank < maxTrunkGroups {
 			h.Trunk = append(h.Trunk, Term{Group: group.ID, Coefficient: max(group.state.Support-excludedSupport, minDivisor)})
 			trunkSupport += h.Trunk[rank].Coefficient
 		}
 	}
-	h.clientsPerSupport = float64(clientCount) / max(totalSupport, minDivisor)
 	trunkCentroid := make([]float32, len(h.groups[0].GetCentroid()))
 	for rank := range h.Trunk {
 		h.Trunk[rank].Coefficient /= trunkSupport
@@ -68,11 +67,6 @@ func (p *Pool) NewHierarchy(clientCount uint64) *Hierarchy {
 		tensor.Axpy(-1, trunkCentroid, h.offsets[group.ID])
 	}
 	return h
-}
-
-// estimateClientCount returns the group's share, by support, of the known clients.
-func (h *Hierarchy) estimateClientCount(group *Seed) float64 {
-	return h.clientsPerSupport * group.state.Support
 }
 
 // Prior is a prediction of one group's model.
@@ -98,7 +92,7 @@ func (h *Hierarchy) FitPrior(seed *Seed, releasedMass float64) Prior {
 				continue
 			}
 			offset := h.offsets[group.ID]
-			variance := clampStatistic(tensor.Dot(offset, offset), minDivisor) * (1 + relativeNoiseClients/h.estimateClientCount(group))
+			variance := clampStatistic(tensor.Dot(offset, offset), minDivisor) * (1 + relativeNoiseClients/h.clientCounts[group.ID])
 			product := float64(tensor.Dot(residual, offset))
 			if cosine := product / math.Sqrt(variance*squaredNorm); cosine > bestCosine {
 				best, bestCosine = Term{Group: group.ID, Coefficient: min(product/variance, remainingCoefficient)}, cosine
@@ -111,7 +105,7 @@ func (h *Hierarchy) FitPrior(seed *Seed, releasedMass float64) Prior {
 		relatives, remainingCoefficient = append(relatives, best), remainingCoefficient-best.Coefficient
 	}
 	closeness := math.Sqrt(seed.state.SquaredRadius.GetValue() / clampStatistic(tensor.Dot(residual, residual), minDivisor))
-	// A new group's support understates its clients.
-	clientCount := max(h.estimateClientCount(seed), releasedMass) + 1
+	// A new group's count understates its clients.
+	clientCount := max(h.clientCounts[seed.ID], releasedMass) + 1
 	return Prior{Relatives: relatives, TrunkShare: remainingCoefficient, Precision: min(priorClients*closeness, maxPriorClients) / clientCount}
 }

@@ -72,7 +72,7 @@ func (p *Pool) RestoreGroup(seed *Seed, id uint64) *Pool {
 			p = p.EditSeed(other.ID, func(state *SeedState) { state.Boundaries[index].Neighbor = id })
 		}
 	}
-	seed.ID, seed.Pinned = id, true
+	seed.ID, seed.Pinned, seed.state.InheritedClientCount = id, true, seed.GetSize()
 	// The successor of the seed's fold holds these.
 	seed.state.DiscardedRanges, seed.state.Aggregator = nil, aggregator.NewState()
 	if !p.IsAnchored(seed) { // An anchored seed still needs its former clients for a centroid.
@@ -87,6 +87,7 @@ func (p *Pool) RestoreGroup(seed *Seed, id uint64) *Pool {
 func (p *Pool) RevertSuccessor(successor, folded *Seed) *Pool {
 	next, saved := p.GetSeed(successor.ID).Clone(), successor.state
 	next.state.Support *= saved.Support / max(saved.Support+folded.state.Support, minDivisor)
+	next.state.scaleClientCount(saved.getSize() / max(saved.getSize()+folded.GetSize(), minDivisor))
 	// An erased or lost centroid is random. The live one keeps the group's clients, unless it would also compete for those of folded.
 	if saved.CentroidMass == 0 && saved.Optimizer.GetReleasedMass() > 0 && !p.IsAnchored(successor) &&
 		estimateSquaredDistance(next, folded) > folded.state.SquaredRadius.GetValue() {

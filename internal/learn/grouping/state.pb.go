@@ -46,6 +46,10 @@ type SeedState struct {
 	// The mass won, decayed to the time faded_at.
 	Support float64 `protobuf:"fixed64,11,opt,name=support,proto3" json:"support,omitempty"`
 	FadedAt float64 `protobuf:"fixed64,18,opt,name=faded_at,json=fadedAt,proto3" json:"faded_at,omitempty"`
+	// The clients whose last update is in the group, decayed to the same time. It is absent while their gaps are unknown.
+	ClientCount *float64 `protobuf:"fixed64,220,opt,name=client_count,json=clientCount,proto3,oneof" json:"client_count,omitempty"`
+	// The part of client_count that the group has inherited, and whose clients have yet to send it an update.
+	InheritedClientCount float64 `protobuf:"fixed64,221,opt,name=inherited_client_count,json=inheritedClientCount,proto3" json:"inherited_client_count,omitempty"`
 	// The time of the last update.
 	ActiveAt float64 `protobuf:"fixed64,12,opt,name=active_at,json=activeAt,proto3" json:"active_at,omitempty"`
 	// The longest recent interval without an update, in seconds.
@@ -208,6 +212,20 @@ func (x *SeedState) GetSupport() float64 {
 func (x *SeedState) GetFadedAt() float64 {
 	if x != nil {
 		return x.FadedAt
+	}
+	return 0
+}
+
+func (x *SeedState) GetClientCount() float64 {
+	if x != nil && x.ClientCount != nil {
+		return *x.ClientCount
+	}
+	return 0
+}
+
+func (x *SeedState) GetInheritedClientCount() float64 {
+	if x != nil {
+		return x.InheritedClientCount
 	}
 	return 0
 }
@@ -1255,7 +1273,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xb8\r\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xa9\x0e\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -1273,7 +1291,9 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\x16strong_alignment_share\x18\x1f \x01(\v2\x1a.acfl.grouping.RunningMeanR\x14strongAlignmentShare\x12L\n" +
 	"\x14weak_alignment_share\x18  \x01(\v2\x1a.acfl.grouping.RunningMeanR\x12weakAlignmentShare\x12\x18\n" +
 	"\asupport\x18\v \x01(\x01R\asupport\x12\x19\n" +
-	"\bfaded_at\x18\x12 \x01(\x01R\afadedAt\x12\x1b\n" +
+	"\bfaded_at\x18\x12 \x01(\x01R\afadedAt\x12'\n" +
+	"\fclient_count\x18\xdc\x01 \x01(\x01H\x00R\vclientCount\x88\x01\x01\x125\n" +
+	"\x16inherited_client_count\x18\xdd\x01 \x01(\x01R\x14inheritedClientCount\x12\x1b\n" +
 	"\tactive_at\x18\f \x01(\x01R\bactiveAt\x12\x1f\n" +
 	"\vlongest_gap\x18\r \x01(\x01R\n" +
 	"longestGap\x127\n" +
@@ -1299,7 +1319,8 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
 	"transition\x18P \x01(\v2\x19.acfl.grouping.TransitionR\n" +
 	"transition\x120\n" +
-	"\atraffic\x18Q \x01(\v2\x16.acfl.grouping.TrafficR\atrafficJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\atraffic\x18Q \x01(\v2\x16.acfl.grouping.TrafficR\atrafficB\x0f\n" +
+	"\r_client_countJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"\x85\x01\n" +
 	"\aTraffic\x12.\n" +
@@ -1442,6 +1463,7 @@ func file_internal_learn_grouping_state_proto_init() {
 	if File_internal_learn_grouping_state_proto != nil {
 		return
 	}
+	file_internal_learn_grouping_state_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_learn_grouping_state_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_learn_grouping_state_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

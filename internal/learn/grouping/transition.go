@@ -30,6 +30,7 @@ func NewInheritedSeed(group *Seed, formerClientCount uint64, c Config, signature
 	seed.Pinned = group.Pinned
 	state := seed.state
 	state.Support, state.Locales, state.OtherLocaleMass, state.Composite = former.Support, former.Locales, former.OtherLocaleMass, former.Composite
+	state.ClientCount, state.InheritedClientCount = new(float64(formerClientCount)), float64(formerClientCount)
 	state.UsualGap, state.LongestGap = former.UsualGap, former.LongestGap
 	state.Transition = &Transition{FormerClientCount: formerClientCount, Anchored: true}
 	state.ConfirmedClients = uint32(c.countAnchorClients(state.Transition))

@@ -68,7 +68,7 @@ func TestStatisticsRoundTrip(t *testing.T) {
 		decoded := Update{Client: expected.Client, Outcome: Outcome{Group: expected.Group}, Balance: expected.Balance, Alignment: expected.Alignment}
 		decoded.BaseVersion, decoded.IsBaseDiscarded, decoded.FormerGroup = expected.BaseVersion, expected.IsBaseDiscarded, expected.FormerGroup
 		decoded.IsBaseLagging, decoded.IsEvaluator, decoded.Locale = expected.IsBaseLagging, expected.IsEvaluator, expected.Locale
-		decoded.IsBaseInitial = expected.IsBaseInitial
+		decoded.IsBaseInitial, decoded.GapSeconds, decoded.PreviousGroup = expected.IsBaseInitial, expected.GapSeconds, expected.PreviousGroup
 		decoded.IsProtected, decoded.WasErased = expected.IsProtected, expected.WasErased
 		if err := decoded.UnmarshalStatistics(expected.MarshalStatistics()); err != nil || !reflect.DeepEqual(decoded, expected) {
 			t.Fatalf("decoded %+v with the error %v; expected %+v", decoded, err, expected)

@@ -7,6 +7,8 @@ const (
 	maxBackoff = 4
 	// maxExpansion bounds State.Expansion, and the doublings that one trial can indicate.
 	maxExpansion = 2
+	// maxDampingFactor bounds the factor by which one trial lowers the damping.
+	maxDampingFactor = 8
 )
 
 // Trial is what clients' held-out losses show of the line from the served model to a candidate.
@@ -21,8 +23,8 @@ type Trial struct {
 // AdaptToTrial lengthens the steps while the lowest loss lies beyond the candidate, and shortens them after an overshoot.
 //
 //   - The radius of the singular values follows BestFraction, but never falls below that of a group without trials.
-//   - The step size grows if even twice the step would have fallen short. The damping falls by the same factor,
-//     since the step size can be at its limit while the damping is still that of a converged model.
+//   - The step size grows if even twice the step would have fallen short. The damping then falls by the
+//     whole shortfall. It is that of a converged model, or of more clients than the group now has.
 //   - A diverged candidate halves the whole step, and a passed one doubles it again. Unlike the cosine of the
 //     deltas, losses also reveal saturated units, and a reset erases the movement that the cosine needs.
 //
@@ -43,8 +45,11 @@ func (s *State) AdaptToTrial(trial Trial) (mustRestartMomentum bool) {
 		// The trials of one round together count once. A line that spans many rounds shows little of one step.
 		weight := min(trial.Mass/s.RoundMass, s.RoundMass/trial.Mass)
 		s.Expansion = min(max(s.Expansion+weight*doublingCount, 0), maxExpansion)
-		growth := math.Exp2(weight * max(doublingCount-1, 0))
-		s.StepSize, s.Damping = min(s.StepSize*growth, maxStepSize), s.Damping/growth
+		s.StepSize = min(s.StepSize*math.Exp2(weight*max(doublingCount-1, 0)), maxStepSize)
+		// Only the staleness in a round delays the effect of a lower damping.
+		dampingWeight := min(trial.Mass/max(s.RoundMass-s.Damping, trial.Mass), s.RoundMass/trial.Mass)
+		damping := s.Damping / math.Pow(min(max(trial.BestFraction/2, 1), maxDampingFactor), dampingWeight)
+		s.Damping, s.RoundMass = damping, max(s.RoundMass-s.Damping, 0)+min(damping, s.RoundMass)
 	}
 	return mustRestartMomentum
 }

@@ -25,3 +25,13 @@ func TestTrialsControlTheStepSizeAndTheRadius(t *testing.T) {
 		expectWithin(t, "the expansion after "+name, state.Expansion, test.expansion, test.expansion)
 	}
 }
+
+func TestTrialFarShortOfTheOptimumEndsTheDampingOfALargerFleet(t *testing.T) {
+	state := &State{StepSize: 2, Damping: 300, RoundMass: 308}
+	for range 3 {
+		state.AdaptToTrial(Trial{BestFraction: 50, Mass: 8, HasPassed: true})
+	}
+	if state.Damping > 8 {
+		t.Errorf("the damping is %.1f after three trials of the mass 8; expected at most that mass", state.Damping)
+	}
+}

@@ -108,12 +108,12 @@ func findFailure(comparisons []comparison) (failed *comparison) {
 	return failed
 }
 
-// makeFits returns the boundaries of a group with the given support. Samples are capped and enriched,
-// so the prior odds come from the supports.
-func makeFits(comparisons []comparison, support float64) (fits []*grouping.Fit) {
+// makeFits returns the boundaries of a group with the given size. Samples are capped and enriched,
+// so the prior odds come from the sizes.
+func makeFits(comparisons []comparison, size float64) (fits []*grouping.Fit) {
 	for _, c := range comparisons {
 		if c.partition != nil && c.isSeparated() {
-			fits = append(fits, c.makeFit(c.neighbor.ID, (support+1)/(c.neighbor.GetState().Support+1)))
+			fits = append(fits, c.makeFit(c.neighbor.ID, (size+1)/(c.neighbor.GetSize()+1)))
 		} else { // A zero discriminant leaves the decision to distance.
 			fits = append(fits, &grouping.Fit{Boundary: &grouping.Boundary{Neighbor: c.neighbor.ID}, Discriminant: make([]float32, len(c.neighbor.GetCentroid()))})
 		}

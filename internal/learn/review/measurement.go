@@ -20,12 +20,17 @@ func (r *round) getMeasurement(group *grouping.Seed) *grouping.NeighborCompariso
 	return nil
 }
 
-// listCurrentGains returns the latest bounded gains of group, back to the last whose lag exceeded group_cost. A small group
-// always has some lag. A trial explores one direction, so a large lag can be any multiple of its estimate.
+// isCurrent reports whether the lag of gain is within group_cost. A small group always has some lag.
+// A trial explores one direction, so a larger lag can be any multiple of its estimate.
+func (r *round) isCurrent(group *grouping.Seed, gain *grouping.BoundedGain) bool {
+	return gain.Lag <= r.config.GroupCost*getLossScale(group)
+}
+
+// listCurrentGains returns the bounded gains of group since the last that was not current.
 func (r *round) listCurrentGains(group *grouping.Seed) []*grouping.BoundedGain {
 	gains := r.getMeasurement(group).GetBoundedGains()
 	for index, gain := range slices.Backward(gains) {
-		if gain.Lag > r.config.GroupCost*getLossScale(group) {
+		if !r.isCurrent(group, gain) {
 			return gains[index+1:]
 		}
 	}
@@ -33,13 +38,15 @@ func (r *round) listCurrentGains(group *grouping.Seed) []*grouping.BoundedGain {
 }
 
 // isMeasuredBelow reports whether group's last measured loss gain over neighbor is errorCount standard errors below cost,
-// and its bounded gains are below cost even without their lag.
+// and none of its bounded gains is above cost. One that is not current counts with its lag added.
 func (r *round) isMeasuredBelow(group, neighbor *grouping.Seed, cost, errorCount float64) bool {
 	measurement, limit := r.getMeasurement(group), cost*getLossScale(group)
 	if measurement.GetNeighbor() != neighbor.ID || measurement.MeanGain+errorCount*measurement.StandardError > limit {
 		return false
 	}
-	exceedsLimit := func(gain *grouping.BoundedGain) bool { return gain.MeanGain+gain.Lag > limit }
+	exceedsLimit := func(gain *grouping.BoundedGain) bool {
+		return gain.MeanGain > limit || !r.isCurrent(group, gain) && gain.MeanGain+gain.Lag > limit
+	}
 	// The smaller of two initial groups of one community always lags. A young group has no gain to lose yet.
 	return !hasPassedTest(group) ||
 		(len(measurement.BoundedGains) > 0 || r.isYoung(group)) && !slices.ContainsFunc(measurement.BoundedGains, exceedsLimit)
@@ -68,11 +75,13 @@ func (r *round) canMerge(group, successor *grouping.Seed, cost float64) bool {
 // A child starts with its parent's model, so it first trains for one half-life of support and on a mass of centroid_memory.
 // This overrules the signatures, so it takes several current measurements.
 func (r *round) findMeasuredFailure(group *grouping.Seed, comparisons []comparison) *comparison {
-	isTrained := !r.isYoung(group) && group.GetState().CentroidMass >= r.config.CentroidMemory &&
-		len(r.listCurrentGains(group)) == grouping.BoundedGainCount
-	cost := mergeCostShare * r.config.GroupCost
+	cost, gains := mergeCostShare*r.config.GroupCost, r.listCurrentGains(group)
+	if r.isYoung(group) || group.GetState().CentroidMass < r.config.CentroidMemory || len(gains) < grouping.BoundedGainCount ||
+		slices.ContainsFunc(gains, func(gain *grouping.BoundedGain) bool { return gain.MeanGain+gain.Lag > cost*getLossScale(group) }) {
+		return nil
+	}
 	for _, c := range comparisons {
-		if isTrained && r.isMeasuredBelow(group, c.neighbor, cost, conclusiveErrors) {
+		if r.isMeasuredBelow(group, c.neighbor, cost, conclusiveErrors) {
 			c.Cost = cost
 			return &c
 		}

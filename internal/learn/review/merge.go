@@ -9,7 +9,7 @@ import (
 
 // testGroup compares group with the nearest larger groups.
 func (r *round) testGroup(group *grouping.Seed) {
-	if r.isChanged[group.ID] {
+	if r.isChanged[group.ID] || r.hasReachedFoldLimit() {
 		return
 	}
 	sample := r.refreshSample(group)
@@ -60,6 +60,9 @@ func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
 			r.addRefutedSplit(group, failed)
 		}
 	}
+	if activeCount, threshold := r.countActiveClients(group); failed != nil && activeCount < threshold && r.reclaimClients(group) {
+		return
+	}
 	if failed != nil && !r.pool.IsInTransition(failed.neighbor) && r.canFold(group.ID, failed.neighbor.ID) {
 		activeCount, threshold := r.countActiveClients(group)
 		if activeCount < threshold || isArbitraryPart(group, activeCount, failed) || r.canMerge(group, failed.neighbor, r.config.GroupCost) {
@@ -76,7 +79,7 @@ func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
 		}
 	}
 	sample.mergeOption = findMergeOption(group.ID, comparisons)
-	intent := grouping.Intent{Type: grouping.IntentRefit, Group: group.ID, Revision: group.GetState().Revision, Fits: makeFits(comparisons, group.GetState().Support)}
+	intent := grouping.Intent{Type: grouping.IntentRefit, Group: group.ID, Revision: group.GetState().Revision, Fits: makeFits(comparisons, group.GetSize())}
 	intent.Result, intent.ResultNeighbor = r.makeResult(group, comparisons), r.getMeasurement(group).GetNeighbor()
 	if failed == nil && len(comparisons) > 0 && len(sample.members) <= quickTestClients && comparisons[0].ClientCount >= int(group.GetState().ConfirmedClients) {
 		// The running mean counts a client at each report, and so underrates a small group's noise.
@@ -92,8 +95,11 @@ func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
 
 // countActiveClients also returns the threshold below which a failed group retires instead of merging.
 func (r *round) countActiveClients(group *grouping.Seed) (count, threshold int) {
-	sample, absentCount := r.getSample(group.ID), r.countAbsentMembers(group)
-	return len(sample.members) - absentCount, max(minSideClients, absentCount+sample.expiredCount)
+	return len(r.getSample(group.ID).members) - r.countAbsentMembers(group), max(minSideClients, r.countDepartedMembers(group))
+}
+
+func (r *round) countDepartedMembers(group *grouping.Seed) int {
+	return r.countAbsentMembers(group) + r.getSample(group.ID).expiredCount
 }
 
 func (r *round) mergeGroup(group, successor *grouping.Seed, result evidence) {
@@ -103,7 +109,7 @@ func (r *round) mergeGroup(group, successor *grouping.Seed, result evidence) {
 	}
 	intent := grouping.Intent{Type: api.EventMerge, Group: group.ID, Successor: successor.ID, Evidence: encodeEvidence(result)}
 	if activeCount, threshold := r.countActiveClients(group); activeCount < threshold {
-		intent.Type = api.EventRetire
+		intent.Type, intent.HasDepartedClients = api.EventRetire, r.countDepartedMembers(group) > activeCount
 		intent.Evidence = encodeEvidence(map[string]any{"reason": "too few distinct clients", "client_count": activeCount, "threshold": threshold})
 	} else if result.PredictedLossGain == 0 && r.isSecondGroup(successor, group) {
 		intent.Group, intent.Successor = successor.ID, group.ID

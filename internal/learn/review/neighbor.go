@@ -68,7 +68,7 @@ func (r *round) sortGroups(point []float32, getSquaredDistance func(index int) f
 // listRelatedGroups returns the first groups of ranking and the largest ones, in ID order.
 func (r *round) listRelatedGroups(ranking []*grouping.Seed) []*grouping.Seed {
 	count := min(len(ranking), relatedGroupCount)
-	return sortSeeds(slices.Concat(ranking[:count], r.groupsBySupport[:count]))
+	return sortSeeds(slices.Concat(ranking[:count], r.groupsBySize[:count]))
 }
 
 // sortSeeds returns seeds in ID order, without repetitions.
@@ -95,11 +95,11 @@ func (r *round) listNeighbors(ranking []*grouping.Seed, isEligible func(*groupin
 }
 
 // listLargerNeighbors orders groups by sample size, so that a test never fails for lack of the larger
-// side's clients. Large samples are capped, and support orders those.
+// side's clients. Large samples are capped, and size orders those.
 func (r *round) listLargerNeighbors(group *grouping.Seed) []*grouping.Seed {
 	getSize := func(seed *grouping.Seed) int { return min(len(r.getSample(seed.ID).members), quickTestClients) }
 	return r.listNeighbors(r.rankNeighbors(group), func(other *grouping.Seed) bool {
-		order := cmp.Or(getSize(other)-getSize(group), cmp.Compare(other.GetState().Support, group.GetState().Support), cmp.Compare(group.ID, other.ID))
+		order := cmp.Or(getSize(other)-getSize(group), cmp.Compare(other.GetSize(), group.GetSize()), cmp.Compare(group.ID, other.ID))
 		return order > 0 && getSize(other) > 0 && !isPinnedApart(other, group)
 	})
 }

@@ -53,8 +53,8 @@ type groupSample struct {
 	mergeOption *mergeOption
 	// evictionRate is the running mean of the members evicted from this sample for each of its reports.
 	evictionRate float64
-	// support is the group's at the last review.
-	support float64
+	// size is the group's at the last review.
+	size float64
 	// distanceMeans holds the mean logarithm of recent reports' squared distances, by the logarithm of their example count.
 	distanceMeans [32*bucketsPerOctave + 1]runningMean
 	// distanceDeviation is the mean absolute deviation from those means.
@@ -149,7 +149,7 @@ func excludeMembers(members, excluded []*member) []*member {
 }
 
 // reservoir is a bounded sample of distinct clients. Each group keeps its latest members, which represent it, so a small group
-// is held whole. The remaining memory holds outliers: older members with the highest priority. It is divided by support,
+// is held whole. The remaining memory holds outliers: older members with the highest priority. It is divided by size,
 // so that a dialect of a given size is retained as well in a large group as in a small one.
 type reservoir struct {
 	members       map[grouping.ClientKey]*member
@@ -189,13 +189,15 @@ func (r *reservoir) addSample(sample *Sample, arrivedAt, seenAt float64) *member
 	m, isKnown := r.members[sample.Client]
 	signedAt := seenAt - float64(sample.StalenessSeconds)
 	if !isKnown || m.scale != scale || !slices.Equal(m.values, values) {
+		formerGroup := sample.PreviousGroup
 		if isKnown {
-			if arrivedAt = m.arrivedAt; m.group != sample.Group {
+			if arrivedAt, formerGroup = m.arrivedAt, m.formerGroup; m.group != sample.Group {
 				r.groups[m.group].departureCount++
+				formerGroup = m.group
 			}
 			r.removeMember(m)
 		}
-		m = &member{client: sample.Client, values: values, scale: scale, arrivedAt: arrivedAt}
+		m = &member{client: sample.Client, values: values, scale: scale, arrivedAt: arrivedAt, formerGroup: formerGroup}
 		// The sample may have evicted the earlier signature of a returning client.
 		if m.addRemainder(sample, r.buffer); isKnown || arrivedAt == 0 && sample.Balance != 0 {
 			m.changedAt = signedAt
@@ -238,6 +240,7 @@ func (r *reservoir) assignMember(m *member, outcome grouping.Outcome) {
 	if previous := r.groups[m.group]; previous != nil {
 		previous.members = removePointer(previous.members, m)
 		previous.departureCount++
+		m.formerGroup = m.group
 	}
 	if len(sample.members) >= r.getCohortLimit() {
 		r.evictMember(sample)
@@ -263,12 +266,12 @@ func (r *reservoir) competeMember(pool *grouping.Pool, m *member) grouping.Outco
 	return pool.AssignClient(r.buffer, m.group)
 }
 
-// findMostSampledGroup returns the sample with the most outliers for its group's support. byteCount must exceed the byte limit.
+// findMostSampledGroup returns the sample with the most outliers for its group's size. byteCount must exceed the byte limit.
 func (r *reservoir) findMostSampledGroup() *groupSample {
 	var largestID uint64
 	largestRatio, latestLimit := 0.0, r.getLatestLimit()
 	for id, sample := range r.groups {
-		if ratio := float64(len(sample.members)-latestLimit) / (sample.support + 1); ratio > largestRatio || ratio == largestRatio && id < largestID {
+		if ratio := float64(len(sample.members)-latestLimit) / (sample.size + 1); ratio > largestRatio || ratio == largestRatio && id < largestID {
 			largestID, largestRatio = id, ratio
 		}
 	}

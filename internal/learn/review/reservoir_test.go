@@ -47,7 +47,7 @@ func TestOutliersAreRetainedInProportionToSupport(t *testing.T) {
 	const signatureSize, groupCount = 1 << 16, 30
 	g, r := newGenerator(), New(1)
 	signature := make([]float32, signatureSize)
-	r.getSample(1).support = 100
+	r.getSample(1).size = 100
 	for index, sample := range g.drawSamples(4000, nil) {
 		sample.Signature, sample.Group = signature, uint64(1+index%groupCount)
 		r.Observe([]Sample{sample}, 0)
@@ -67,7 +67,7 @@ func TestLargeGroupStaysIncompleteWhileOnlyASmallOneReports(t *testing.T) {
 }
 
 func TestReviewRecordsSupportsForEviction(t *testing.T) {
-	if support := newTestRound(t, newGenerator().drawSamples(20, nil)).getSample(1).support; support != 20 {
+	if support := newTestRound(t, newGenerator().drawSamples(20, nil)).getSample(1).size; support != 20 {
 		t.Errorf("the sample has the support %v; expected 20", support)
 	}
 }

@@ -21,7 +21,9 @@ const (
 func (r *round) getAbsenceLimit(group *grouping.Seed) float64 {
 	// No absence is unusual during an outage, or the longest recent gap of the largest group. The sample can be newer than the pool.
 	outageSeconds := max(r.pool.MeasureOutage(r.lastSeenAt), r.largestGroup.GetState().LongestGap)
-	return max(r.config.RetireAfterSeconds, usualGapMultiple*group.GetState().UsualGap.GetValue(), outageMultiple*outageSeconds)
+	// A task that selects few clients can have none of a small community.
+	minSeconds := r.config.RetireAfterSeconds / (1 - r.maxExcludedShare)
+	return max(minSeconds, usualGapMultiple*group.GetState().UsualGap.GetValue(), outageMultiple*outageSeconds)
 }
 
 // countAbsentMembers counts the members of group that have left but not yet expired.
@@ -60,8 +62,11 @@ func (r *round) retireAbsentGroups() {
 		if group.Pinned || r.lacksCohortMembers(group) || r.lastSeenAt-group.GetState().ActiveAt <= limit {
 			continue
 		}
+		if r.isChanged[group.ID] || r.reclaimClients(group) {
+			continue
+		}
 		successor := r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool {
-			return !other.Pinned && !r.pool.IsAnchored(other) && other.GetState().ActiveAt >= r.lastSeenAt-r.config.RetireAfterSeconds
+			return !r.isRemoved[other.ID] && !other.Pinned && !r.pool.IsAnchored(other) && other.GetState().ActiveAt >= r.lastSeenAt-r.config.RetireAfterSeconds
 		})
 		if successor != nil && r.canFold(group.ID, successor.ID) {
 			// Left in the sample, its members would be split off from the successor again.
@@ -69,7 +74,7 @@ func (r *round) retireAbsentGroups() {
 				r.removeMember(m)
 			}
 			r.addRemoval(grouping.Intent{
-				Type: api.EventRetire, Group: group.ID, Successor: successor.ID,
+				Type: api.EventRetire, Group: group.ID, Successor: successor.ID, HasDepartedClients: true,
 				Evidence: encodeEvidence(map[string]any{"reason": "clients absent", "idle_s": r.lastSeenAt - group.GetState().ActiveAt, "threshold": limit}),
 			})
 		}

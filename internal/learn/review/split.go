@@ -121,7 +121,7 @@ func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare 
 	if intent.Revision = revision; len(r.intents) > intentCount && r.intents[intentCount].Successor == parent.ID {
 		intent.Revision++ // reserveGroup has merged a group into parent.
 	}
-	intent.Fits = append(intent.Fits, makeFits(comparisons, childShare*parent.GetState().Support)...)
+	intent.Fits = append(intent.Fits, makeFits(comparisons, childShare*parent.GetSize())...)
 	r.intents, r.isChanged[parent.ID] = append(r.intents, intent), true
 	r.splits = append(r.splits, proposedSplit{intent, found.listInside()})
 	revisions := map[uint64]uint64{}

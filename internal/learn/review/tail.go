@@ -11,7 +11,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// minTailShare is the share of a group's support from which another group's tail needs a boundary.
+// minTailShare is the share of a group's size from which another group's tail needs a boundary.
 const minTailShare = 0.1
 
 // addTailNeighbor returns neighbors with the larger group from which group wins the most clients by distance, if those are many.
@@ -19,14 +19,14 @@ const minTailShare = 0.1
 func (r *round) addTailNeighbor(group *grouping.Seed, neighbors []*grouping.Seed) []*grouping.Seed {
 	keptCount := min(len(neighbors), grouping.MaxBoundaries-1)
 	var source *grouping.Seed
-	maxTailSupport := minTailShare * group.GetState().Support
+	maxTailSize := minTailShare * group.GetSize()
 	for _, other := range r.listRelatedGroups(r.rankNeighbors(group)) {
-		isLarger := other.GetState().Support > group.GetState().Support && len(r.getSample(other.ID).members) >= quickTestClients
+		isLarger := other.GetSize() > group.GetSize() && len(r.getSample(other.ID).members) >= quickTestClients
 		if !isLarger || other.Pinned || r.isRemoved[other.ID] || slices.Contains(neighbors[:keptCount], other) || !r.isRepresentative(other) {
 			continue
 		}
-		if tailSupport := r.estimateTailSupport(other, group); tailSupport > maxTailSupport {
-			source, maxTailSupport = other, tailSupport
+		if tailSize := r.estimateTailSize(other, group); tailSize > maxTailSize {
+			source, maxTailSize = other, tailSize
 		}
 	}
 	if source == nil {
@@ -35,9 +35,9 @@ func (r *round) addTailNeighbor(group *grouping.Seed, neighbors []*grouping.Seed
 	return append(neighbors[:keptCount], source)
 }
 
-// estimateTailSupport returns the support of source's community that is nearer to group. The sample
+// estimateTailSize returns the size of source's community that is nearer to group. The sample
 // of source lacks those clients, so they are extrapolated from a normal distribution of the others' margins.
-func (r *round) estimateTailSupport(source, group *grouping.Seed) float64 {
+func (r *round) estimateTailSize(source, group *grouping.Seed) float64 {
 	shift := slices.Clone(group.GetCentroid())
 	tensor.Axpy(-1, source.GetCentroid(), shift)
 	midpoint := float64(tensor.Dot(shift, source.GetCentroid())) + float64(tensor.Dot(shift, shift))/2
@@ -52,5 +52,5 @@ func (r *round) estimateTailSupport(source, group *grouping.Seed) float64 {
 	slices.Sort(margins)
 	computeQuantile := func(share float64) float64 { return stat.Quantile(share, stat.Empirical, margins, nil) }
 	deviation := (computeQuantile(0.75) - computeQuantile(0.25)) / (2 * distuv.UnitNormal.Quantile(0.75))
-	return source.GetState().Support * distuv.UnitNormal.CDF(computeQuantile(0.5)/math.Max(deviation, minVariance))
+	return source.GetSize() * distuv.UnitNormal.CDF(computeQuantile(0.5)/math.Max(deviation, minVariance))
 }

@@ -22,6 +22,9 @@ import (
 // zero or changes its sign, so the least update stays observable. Both directions are identical on every CPU.
 var roundedHeader = []byte{'o', 'f', 'f', 1}
 
+// RelativeRoundingStep is about the largest step of a block, relative to its largest offset.
+const RelativeRoundingStep = 1.0 / (1 << integerBitCount)
+
 const (
 	roundedBlockLength, roundedBlockBytes, runHeaderBytes = 32, 49, 8
 	// minRoundedLength keeps shorter tensors exact. They take little space, and include the biases and scales.

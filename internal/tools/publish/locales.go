@@ -15,7 +15,7 @@ func rankLocales(manifest *api.Manifest, live []api.Group, previous map[string][
 	var counts []locale.Count
 	for _, group := range live {
 		for _, share := range group.Locales {
-			support := group.Support * (1 - group.UnhintedShare) * share.Share
+			support := group.FleetShare * (1 - group.UnhintedShare) * share.Share
 			counts = append(counts, locale.Count{Group: group.ID, Locale: locale.Parse(share.Locale), Support: support})
 		}
 	}
@@ -25,7 +25,7 @@ func rankLocales(manifest *api.Manifest, live []api.Group, previous map[string][
 		if index := slices.IndexFunc(live, func(group api.Group) bool { return group.ID == published.ID }); index >= 0 {
 			group = live[index]
 		}
-		supports[published.ID] = group.Support
+		supports[published.ID] = group.FleetShare
 		for tag, ids := range previous {
 			if tag != "" && len(group.Locales) == 0 && slices.Contains(ids, published.ID) {
 				counts = append(counts, locale.Count{Group: published.ID, Locale: locale.Parse(tag)})

@@ -466,8 +466,8 @@ func TestDirectoryOfAnotherTaskOrPublisherIsRefused(t *testing.T) {
 }
 
 func TestLocalesRankGroupsByTheirClients(t *testing.T) {
-	newGroup := func(id uint64, support float64, locales ...api.LocaleShare) api.Group {
-		return api.Group{ID: id, GroupStatistics: api.GroupStatistics{Support: support}, Locales: locales}
+	newGroup := func(id uint64, clientCount float64, locales ...api.LocaleShare) api.Group {
+		return api.Group{ID: id, GroupFleet: api.GroupFleet{FleetShare: clientCount / 10_000}, Locales: locales}
 	}
 	live := []api.Group{
 		newGroup(1, 1000, api.LocaleShare{Locale: "de-DE", Share: 0.95}, api.LocaleShare{Locale: "de-CH", Share: 0.05}),
@@ -503,8 +503,8 @@ func TestSecondDirectoryGetsNoModelOfFewFurtherClients(t *testing.T) {
 func TestLocalesIgnoreClientsWithoutHint(t *testing.T) {
 	shares := []api.LocaleShare{{Locale: "de", Share: 1}}
 	live := []api.Group{
-		{ID: 1, GroupStatistics: api.GroupStatistics{Support: 115}, Locales: shares, UnhintedShare: 0.7},
-		{ID: 2, GroupStatistics: api.GroupStatistics{Support: 60}, Locales: shares},
+		{ID: 1, GroupFleet: api.GroupFleet{FleetShare: 0.115}, Locales: shares, UnhintedShare: 0.7},
+		{ID: 2, GroupFleet: api.GroupFleet{FleetShare: 0.06}, Locales: shares},
 	}
 	locales, _ := rankLocales(&api.Manifest{Groups: []api.PublishedGroup{{ID: 1}, {ID: 2}}}, live, nil)
 	require.True(t, slices.Equal(locales["de"], []uint64{2, 1}), "the groups of de are %v, expected group 2 first", locales["de"])

@@ -1747,8 +1747,11 @@ type Update struct {
 	// Set by the ledger while a backup awaits its catalog: the update's Client.index, and the record that it replaced.
 	Index          uint64  `protobuf:"varint,91,opt,name=index,proto3" json:"index,omitempty"`
 	PreviousClient *Client `protobuf:"bytes,92,opt,name=previous_client,json=previousClient,proto3" json:"previous_client,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by the ledger from format 6 on: grouping.Update.GapSeconds and PreviousGroup.
+	GapSeconds    *uint32 `protobuf:"varint,220,opt,name=gap_seconds,json=gapSeconds,proto3,oneof" json:"gap_seconds,omitempty"`
+	PreviousGroup uint64  `protobuf:"varint,221,opt,name=previous_group,json=previousGroup,proto3" json:"previous_group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -1919,6 +1922,20 @@ func (x *Update) GetPreviousClient() *Client {
 		return x.PreviousClient
 	}
 	return nil
+}
+
+func (x *Update) GetGapSeconds() uint32 {
+	if x != nil && x.GapSeconds != nil {
+		return *x.GapSeconds
+	}
+	return 0
+}
+
+func (x *Update) GetPreviousGroup() uint64 {
+	if x != nil {
+		return x.PreviousGroup
+	}
+	return 0
 }
 
 // UpdateBatch stores the updates that one AcceptBatch added to an epoch, or those of one group that its seal has held.
@@ -4804,7 +4821,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fdeclared_digest\x18\f \x01(\aR\x0edeclaredDigest\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
-	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\x85\x05\n" +
+	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xe4\x05\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\fR\aattempt\x12\x1f\n" +
@@ -4830,9 +4847,13 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"body_bytes\x18Z \x01(\rR\tbodyBytes\x12\x14\n" +
 	"\x05index\x18[ \x01(\x04R\x05index\x12<\n" +
-	"\x0fprevious_client\x18\\ \x01(\v2\x13.acfl.ledger.ClientR\x0epreviousClientB\f\n" +
+	"\x0fprevious_client\x18\\ \x01(\v2\x13.acfl.ledger.ClientR\x0epreviousClient\x12%\n" +
+	"\vgap_seconds\x18\xdc\x01 \x01(\rH\x01R\n" +
+	"gapSeconds\x88\x01\x01\x12&\n" +
+	"\x0eprevious_group\x18\xdd\x01 \x01(\x04R\rpreviousGroupB\f\n" +
 	"\n" +
-	"_alignment\"\x88\x01\n" +
+	"_alignmentB\x0e\n" +
+	"\f_gap_seconds\"\x88\x01\n" +
 	"\vUpdateBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\aupdates\x18\x02 \x03(\v2\x13.acfl.ledger.UpdateR\aupdates\x124\n" +

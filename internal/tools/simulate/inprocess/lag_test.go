@@ -157,3 +157,61 @@ func TestClientsThatDriftApartAreSplitOnceTheOthersReport(t *testing.T) {
 	f.runRounds(1, 2, language)
 	require.True(t, f.findGroup(dialect) != f.findGroup(language), "the dialect has no group")
 }
+
+func TestCommunityThatDriftsOverDaysKeepsItsGroup(t *testing.T) {
+	for _, distance := range []float64{dialectDistance, 3} {
+		t.Run(fmt.Sprintf("distance %v", distance), func(t *testing.T) {
+			t.Parallel()
+			f := newDecidingFleet(t)
+			other, community := f.addCommunity(f.drawPoint(nil, 1), 60, 60), f.addCommunity(f.drawPoint(nil, 1), 40, 40)
+			f.trainUntilGrouped(other, community)
+			f.runRounds(4, 6, other, community)
+			group, drifted := f.findGroup(community), &fleetCommunity{optimum: f.drawPoint(community.optimum, distance)}
+			oldestVersion := f.backend.state.Version
+			for len(community.devices) > 0 {
+				for _, device := range community.devices[:8] {
+					device.community, drifted.devices = drifted, append(drifted.devices, device)
+				}
+				community.devices = community.devices[8:]
+				moveOptima(make([]float32, fleetParameterCount), drifted)
+				f.runRounds(4, 6, other, community, drifted)
+			}
+			checkpoints := f.backend.state.Groups[f.findGroup(drifted)].Checkpoints
+			require.True(t, f.findGroup(drifted) == group && len(f.backend.state.Groups) == 2 && checkpoints[0].Version <= oldestVersion,
+				"the community of group %d is in group %d of %d", group, f.findGroup(drifted), len(f.backend.state.Groups))
+			require.True(t, f.measureServedDistance(drifted) < 0.15, "its model is at the distance %.2f", f.measureServedDistance(drifted))
+		})
+	}
+}
+
+func TestResumptionKeepsADialectThatWasSplitOffDuringThePause(t *testing.T) {
+	t.Parallel()
+	f := newDecidingFleet(t)
+	f.editConfig(func(config *grouping.Config) { config.CentroidMemory = 20 })
+	language := f.addCommunity(f.drawPoint(nil, 1), 120, 120)
+	f.trainUntilGrouped(language)
+	f.runRounds(8, 2, language)
+	require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventPause}))
+	dialect := f.addCommunity(f.drawPoint(language.optimum, dialectDistance), 40, 40)
+	f.runRounds(14, 2, language, dialect)
+	group := f.findGroup(dialect)
+	require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventResume}))
+	f.flushEpoch(0)
+	f.runRounds(4, 2, language, dialect)
+	require.True(t, f.findGroup(dialect) == group && group != f.findGroup(language),
+		"the dialect has moved from group %d to %d, and the language is in %d", group, f.findGroup(dialect), f.findGroup(language))
+}
+
+func TestArmWithoutAClientOfACommunityKeepsItsGroup(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	selected, excluded := f.addCommunity(f.drawPoint(nil, 1), 20, 0), f.addCommunity(f.drawPoint(nil, 1), 15, 0)
+	f.trainUntilGrouped(selected, excluded)
+	f.backend.reviewer.ExcludedShare = 0.9
+	f.runRounds(10, 24, selected)
+	f.backend.reviewer.ExcludedShare = 0
+	f.runRounds(6, 24, selected)
+	require.True(t, len(f.backend.state.Groups) == 2, "the group is retired before its clients have had 7 days to return")
+	f.runRounds(2, 24, selected)
+	require.True(t, len(f.backend.state.Groups) == 1, "the absent group is not retired")
+}

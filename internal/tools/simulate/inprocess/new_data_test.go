@@ -34,8 +34,8 @@ func TestSmallUncheckedTaskWithUnitSignaturesLearnsFromNewData(t *testing.T) {
 	requireBetterThanLocalOnly(t, trainOnNewData(t, 2, 60, true))
 }
 
-// A task cannot tell such noise from overfitting, so it stays near the initial model, whose error is 1.
-func TestVeryNoisyNewDataDoesNotHarmTheModel(t *testing.T) {
+// The initial model has the error 1, and one round's data 4.
+func TestSmallUncheckedTaskLearnsFromVeryNoisyNewData(t *testing.T) {
 	actualError := trainOnNewData(t, 4, 60, false)
-	require.True(t, actualError < 0.9, "the error is %.2f, expected less than 0.9", actualError)
+	require.True(t, actualError < 0.5, "the error is %.2f, expected less than 0.5", actualError)
 }

@@ -56,9 +56,13 @@ func TestConvergedGroupTrainsRarelyUntilItDrifts(t *testing.T) {
 		t.Fatalf("the converged group took %d of %d updates, and is at the distance %.3f", convergedCount, 96*60, distance)
 	}
 	tensor.Axpy(1, f.drawPoint(nil, 0.5), large.optimum)
-	driftingCount := f.runPacedRounds(96, 0.5, large, small)[0]
-	if distance := f.measureServedDistance(large); driftingCount < 5*convergedCount || distance > 0.1 {
-		t.Errorf("the drifting group took %d updates after %d, and is at the distance %.3f; expected 5 times as many and at most 0.1",
+	// It converges again within these two days, so the count is that of its busiest 12 hours.
+	driftingCount := 0
+	for range 4 {
+		driftingCount = max(driftingCount, 4*f.runPacedRounds(24, 0.5, large, small)[0])
+	}
+	if distance := f.measureServedDistance(large); driftingCount < 10*convergedCount || distance > 0.05 {
+		t.Errorf("the drifting group took updates at the rate %d after %d, and is at the distance %.3f; expected 10 times that rate and at most 0.05",
 			driftingCount, convergedCount, distance)
 	}
 }

@@ -1,0 +1,57 @@
+package grouping
+
+import (
+	"math"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/acfl/acfl/api"
+)
+
+func TestSizesEqualTheFadedCountsOfTheClientsLastUpdates(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		pool, now := newTestPool([]float32{1, 0}, []float32{0, 1}, []float32{-1, 0}), 0.0
+		lastGroups, lastTimes := map[byte]uint64{}, map[byte]float64{}
+		for range rapid.IntRange(1, 20).Draw(t, "epoch count") {
+			var updates []Update
+			for _, client := range rapid.SliceOfN(rapid.ByteRange(0, 9), 1, 8).Draw(t, "clients") {
+				update := Update{Client: ClientKey{client}, PreviousGroup: lastGroups[client], Balance: rapid.Uint32Range(1, BalanceOne).Draw(t, "balance")}
+				update.Group = rapid.SampledFrom(pool.ListGroups()).Draw(t, "group").ID
+				update.GapSeconds = new(ComputeGap(uint64(1000*lastTimes[client]), uint64(1000*now), lastGroups[client] == 0))
+				updates, lastGroups[client], lastTimes[client] = append(updates, update), update.Group, now
+			}
+			now += float64(rapid.IntRange(0, 1e6).Draw(t, "seconds"))
+			plan, seeds := pool.BeginClientCounts(updates, 0).PlanEpoch(updates, now), []*Seed{}
+			for _, seed := range pool.ListSeeds() {
+				seeds = append(seeds, plan.AdvanceSeed(seed.ID, nil))
+			}
+			pool = NewPool(pool.config, seeds)
+			if groups := pool.ListGroups(); len(groups) > 1 && rapid.IntRange(0, 5).Draw(t, "fold") == 0 {
+				eventType := rapid.SampledFrom([]api.EventType{api.EventMerge, api.EventRetire}).Draw(t, "type")
+				pool, _, _ = pool.ApplyIntent(Intent{Type: eventType, Group: groups[0].ID, Successor: groups[1].ID}, 9, now)
+				for client, group := range lastGroups {
+					if group == groups[0].ID {
+						lastGroups[client] = groups[1].ID
+					}
+				}
+			}
+			expected := map[uint64]float64{}
+			for client, group := range lastGroups {
+				expected[group] += math.Exp2(-(now - lastTimes[client]) / pool.config.RetireAfterSeconds)
+			}
+			for _, group := range pool.ListGroups() {
+				if math.Abs(group.GetSize()-expected[group.ID]) > 1e-9 {
+					t.Fatalf("group %d has the size %v; expected %v", group.ID, group.GetSize(), expected[group.ID])
+				}
+			}
+		}
+	})
+}
+
+func TestStoredGroupWithoutACountBeginsWithItsShareOfTheSupport(t *testing.T) {
+	pool := newTestPool([]float32{1, 0}, []float32{0, 1})
+	pool.GetSeed(1).state.Support, pool.GetSeed(2).state.Support = 3, 1
+	checkClose(t, "the size without gaps", pool.BeginClientCounts([]Update{{}}, 100).GetSeed(1).GetSize(), 3)
+	checkClose(t, "the size with gaps", pool.BeginClientCounts([]Update{{GapSeconds: new(uint32)}}, 100).GetSeed(1).GetSize(), 75)
+}
