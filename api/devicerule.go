@@ -1,6 +1,9 @@
 package api
 
-import "math"
+import (
+	"maps"
+	"math"
+)
 
 // HTTP headers of the device rule. All are optional. docs/api.md describes the exchange.
 const (
@@ -35,6 +38,10 @@ const (
 // MaxLossRatio is the factor by which a deployed model may be worse than the best candidate.
 const MaxLossRatio = 1.01
 
+// MinHeadRatio is the factor by which the head must be better than the offer and the initial model. The cluster
+// has found it unsuited to the device, so a smaller lead is often one topic of this round's data.
+const MinHeadRatio = 1.05
+
 // ModelSource identifies a candidate of the device rule.
 type ModelSource string
 
@@ -57,11 +64,18 @@ var sourcesByPreference = []ModelSource{SourcePersonal, SourceOffer, SourceHead,
 // The result is the first source, in the order of preference, whose loss is within MaxLossRatio of both the lowest
 // candidate's and that lowest deployed loss, so the tolerance never compounds. It must not exceed the initial model's loss:
 // the tolerance offsets a model's fit to the data that it was trained on, and the initial model has seen none.
-// The lowest finite loss always qualifies. Without one, as on a device without data, the result is SourceOffer.
+// A head without a lead of MinHeadRatio is no candidate.
+// The lowest finite loss of the candidates always qualifies. Without one, as on a device without data, the result is SourceOffer.
 func SelectModel(losses map[ModelSource]float64, excess float64) (_ ModelSource, nextExcess float64) {
 	getFiniteLoss := func(source ModelSource) (float64, bool) {
 		loss, found := losses[source]
 		return loss, found && !math.IsNaN(loss) && !math.IsInf(loss, 0)
+	}
+	for _, rival := range []ModelSource{SourceOffer, SourceInitial} {
+		if loss, isFinite := getFiniteLoss(rival); isFinite && computeLossRatio(loss, losses[SourceHead]) < MinHeadRatio {
+			losses = maps.Clone(losses)
+			delete(losses, SourceHead)
+		}
 	}
 	lowestLoss := math.Inf(1)
 	for _, source := range sourcesByPreference {

@@ -36,7 +36,7 @@ func TestSelectModelMatchesVectors(t *testing.T) {
 }
 
 // On constant data, no deployed loss is over 1% above any earlier one, or above that of any candidate of its round.
-// None is above the initial model's.
+// None is above the initial model's. The head is a candidate if it leads the offer and the initial model by 5%.
 func TestToleranceNeverCompounds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		initialLoss := rapid.SampledFrom([]float64{3, 1e-3, 0, -1e-3, -3}).Draw(t, "initialLoss")
@@ -48,7 +48,11 @@ func TestToleranceNeverCompounds(t *testing.T) {
 			bound := lowestLoss
 			for _, source := range []api.ModelSource{api.SourcePersonal, api.SourceOffer, api.SourceHead} {
 				losses[source] = deployedLoss + math.Abs(deployedLoss)*changes.Draw(t, "change")
-				if losses[source] < bound && !math.IsInf(losses[source], 0) {
+				hasLead := func(rivalLoss float64) bool {
+					return !(losses[source] > rivalLoss-0.051*math.Abs(rivalLoss)) || math.IsInf(rivalLoss, 0)
+				}
+				isCandidate := source != api.SourceHead || hasLead(losses[api.SourceOffer]) && hasLead(initialLoss)
+				if isCandidate && losses[source] < bound && !math.IsInf(losses[source], 0) {
 					bound = losses[source]
 				}
 			}

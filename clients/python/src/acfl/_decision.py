@@ -11,6 +11,7 @@ ModelSource = Literal["fine_tuned", "local", "served", "head", "incumbent", "ini
 """The candidates, in the order of preference."""
 
 _MAX_LOSS_RATIO = 1.01
+_MIN_HEAD_RATIO = 1.05
 
 
 def select_source(
@@ -22,6 +23,12 @@ def select_source(
     bound applies to that ratio too, so that the 1% does not compound.
     """
     finite = {key: loss for key, loss in losses.items() if loss is not None and math.isfinite(loss)}
+    if "head" in finite and any(
+        _compute_ratio(loss, finite["head"]) < _MIN_HEAD_RATIO
+        for rival, loss in finite.items()
+        if rival in ("served", "initial")
+    ):
+        del finite["head"]
     for source in sorted(finite, key=get_args(ModelSource).index):
         if finite[source] > finite.get("initial", math.inf):
             continue

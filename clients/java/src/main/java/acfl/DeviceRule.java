@@ -2,6 +2,7 @@ package acfl;
 
 import acfl.RoundResult.ModelSource;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -12,13 +13,22 @@ import java.util.Map;
  */
 record DeviceRule(ModelSource source, double excess) {
   private static final double MAX_LOSS_RATIO = 1.01;
+  private static final double MIN_HEAD_RATIO = 1.05;
   private static final List<ModelSource> SOURCES_BY_PREFERENCE =
       Arrays.asList(
           ModelSource.FINE_TUNED, ModelSource.LOCAL, ModelSource.SERVED, ModelSource.HEAD,
           ModelSource.INCUMBENT, ModelSource.INITIAL);
 
-  /** losses are on all of the device's data. incumbentExcess is stored with the incumbent. */
-  static DeviceRule selectModel(Map<ModelSource, Double> losses, double incumbentExcess) {
+  /** allLosses are on all of the device's data. incumbentExcess is stored with the incumbent. */
+  static DeviceRule selectModel(Map<ModelSource, Double> allLosses, double incumbentExcess) {
+    Map<ModelSource, Double> losses = new HashMap<>(allLosses);
+    double headLoss = losses.getOrDefault(ModelSource.HEAD, Double.NaN);
+    for (ModelSource rival : Arrays.asList(ModelSource.SERVED, ModelSource.INITIAL)) {
+      double loss = losses.getOrDefault(rival, Double.NaN);
+      if (Double.isFinite(loss) && computeLossRatio(loss, headLoss) < MIN_HEAD_RATIO) {
+        losses.remove(ModelSource.HEAD);
+      }
+    }
     double lowestLoss =
         losses.values().stream().filter(Double::isFinite).min(Double::compare).orElse(Double.NaN);
     double incumbentLoss = losses.getOrDefault(ModelSource.INCUMBENT, Double.NaN);
