@@ -60,6 +60,19 @@ func runSchedules(t *testing.T, privacyWindowSeconds uint64) {
 	})
 }
 
+func TestLateInjectorStillInjectsOneFault(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 3 * time.Second
+		c := startCluster(t, 3, verify.Options{Seed: 1, Rate: 11, Duration: duration})
+		time.Sleep(duration)
+		c.injector.InjectFaults(verify.ListProcessFaults()[:1])
+		if faults := c.checkHistory(t).Faults; len(faults) != 1 {
+			t.Errorf("the faults are %+v, expected one", faults)
+		}
+	})
+}
+
 // longRunChecks have observations only after minutes of releases without a restore, a rollback or a discard.
 var longRunChecks = []string{verify.CheckServedSteps, verify.CheckCommunities, verify.CheckReleases}
 

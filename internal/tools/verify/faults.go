@@ -102,11 +102,15 @@ func NewInjector(run *Run, cluster Cluster, otherRuns ...*Run) *Injector {
 func (i *Injector) InjectFaults(kinds []FaultKind) {
 	ctx, cancel := context.WithDeadline(i.run.runContext, i.run.startTime.Add(i.run.options.Duration))
 	defer cancel()
+	isFirst := true
 	for len(kinds) > 0 {
 		for _, index := range i.Random.Perm(len(kinds)) {
-			if !i.SleepUpTo(ctx, maxFaultInterval) || !i.InjectFault(ctx, kinds[index]) {
+			// A slow start can use up a short duration, and the run would then pass without any fault.
+			isDue := i.SleepUpTo(ctx, maxFaultInterval) || isFirst && i.run.runContext.Err() == nil
+			if !isDue || !i.InjectFault(ctx, kinds[index]) {
 				return
 			}
+			isFirst = false
 		}
 	}
 	<-ctx.Done()
