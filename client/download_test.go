@@ -28,6 +28,8 @@ type meteredTransport struct {
 	maxReplyBytes int
 	mutex         sync.Mutex
 	bytesByURL    map[string]int
+	// failedUploadBytes is the part of bytesByURL in uploads that a node failed, as a busy one does. The client must resend those.
+	failedUploadBytes int
 }
 
 func (m *meteredTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -47,6 +49,9 @@ func (m *meteredTransport) RoundTrip(request *http.Request) (*http.Response, err
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.bytesByURL[request.URL.String()] += len(body) + int(request.ContentLength)
+	if reply.StatusCode >= http.StatusInternalServerError && strings.Contains(request.URL.Path, "/updates/") {
+		m.failedUploadBytes += len(body) + int(request.ContentLength)
+	}
 	return reply, nil
 }
 
@@ -92,7 +97,7 @@ func TestLargeModelTransfers(t *testing.T) {
 			device, assignment, meter := startDevice(trainerOptions, 0)
 			delta := client.Parameters{"w": tensor.DrawNormal(random, parameterCount, deviation)}
 			require.Value(device.Upload(ctx, assignment, client.Update{Delta: delta, Signature: signature, ExampleCount: 1}))
-			if byteCount := meter.countBytes("/updates/"); byteCount > parameterCount*6/10 {
+			if byteCount := meter.countBytes("/updates/") - meter.failedUploadBytes; byteCount > parameterCount*6/10 {
 				t.Errorf("the upload has %d bytes for %d parameters", byteCount, parameterCount)
 			}
 		}
