@@ -7,4 +7,4 @@ Found by the developers (models): K31.
 - **Failed attempt.** A further pull, falling with the square of the group's sum of update weights, gave 3.586, and left the dialect of 500 clients at 3.427.
   An independent tester (a model) then showed that it held a distant dialect of 14 to 18 devices with a low learning rate at an error of 0.36 to 0.61, instead of 0.09. Local-only training has 0.30, so that bug was worse, and the pull was removed.
   Noisy sums do not tell a slowly learned difference from slowly fitted noise; a fix needs held-out losses under the same guarantee.
-- **Test.** `TestSmallDialectWithLittleNoiseDoesNotOverfit`, an expected failure.
+- **Test.** `TestSmallDialectWithLittleNoiseStaysBetweenParentAndTrainingOptimum` bounds it. It stays a limit: the model is still better than the initial one, and no fix is known within the guarantee.

@@ -10,6 +10,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 	"github.com/acfl/acfl/internal/tools/simulate"
 )
 
@@ -110,6 +111,12 @@ func trainLogisticRegression(t *testing.T, computeLoss func(labeledExamples, []f
 func TestLogLossOfFewExamplesReleasesTrainedModel(t *testing.T) {
 	servedErrorRate, localErrorRate := trainLogisticRegression(t, labeledExamples.computeLogLoss)
 	require.True(t, servedErrorRate < localErrorRate,
+		"the error rate is %.3f, expected less than the %.3f of local-only training", servedErrorRate, localErrorRate)
+}
+
+func TestErrorRateOfFewExamplesReleasesTrainedModel(t *testing.T) {
+	servedErrorRate, localErrorRate := trainLogisticRegression(t, labeledExamples.computeErrorRate)
+	require.True(xfail.Mark(t), servedErrorRate < localErrorRate,
 		"the error rate is %.3f, expected less than the %.3f of local-only training", servedErrorRate, localErrorRate)
 }
 
