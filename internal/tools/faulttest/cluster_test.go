@@ -160,6 +160,10 @@ func startCluster(t *testing.T, nodeCount int, options verify.Options, configure
 func (c *cluster) checkSchedule(t *testing.T, optionalChecks ...string) *verify.Report {
 	t.Helper()
 	report, isComplete := c.checkHistory(t), *faultNames == "" && *loadDuration >= defaultLoadDuration
+	// A private task accepts few updates of each client, so that most communities never settle.
+	if len(report.FinalStatuses) > 0 && report.FinalStatuses[0].Privacy != nil {
+		optionalChecks = append(slices.Clip(optionalChecks), verify.CheckCommunities)
+	}
 	for _, check := range report.Checks {
 		if isComplete && check.ObservationCount == 0 && !slices.Contains(optionalChecks, check.Name) {
 			t.Errorf("the check %s has no observation", check.Name)
