@@ -9,6 +9,7 @@ It is tested once 4 clients report on the outdated side, and dropped once 4 of t
 
 **Failed attempt.** Waiting only for the larger side passed the script. The property test with nightly dialects then showed the mirror image: the last clients to return were split off, several times a night.
 A symmetric rule without memory would never split a nightly dialect whose data is new in each round, since one side is always the older. So the pending split keeps the time.
+Reports of the same epoch first counted as outdated, so a paced dialect that had reported once beside its language waited for a day (`TestNewDialectThatReportsOnceBesideChangingSignaturesIsSplit`).
 
 **Cost.** If clients have new data in each round, a dialect that is found outside its hours gets its group in its next ones.
 

@@ -11,6 +11,9 @@ import (
 // When a whole community drifts, the clients that have reported since differ from the outdated signatures of the others,
 // as a dialect would. Only later reports tell the two apart, so such a split stays pending until then.
 
+// timeResolutionSeconds exceeds the error of a signature's time, which is that of its epoch less a staleness in whole seconds.
+const timeResolutionSeconds = 2
+
 // outdatedSide is a side of a partition that has hardly reported since most of the other side changed their signatures.
 type outdatedSide struct {
 	isInside bool
@@ -48,7 +51,7 @@ func findOutdatedSide(found candidate) *outdatedSide {
 // addReport counts the last report of m, which lies inside the partition's boundary or not.
 func (s *outdatedSide) addReport(m *member, isInside bool) {
 	switch {
-	case m.signedAt <= s.changedAt || s.isConfirmed() || s.hasMoved():
+	case m.signedAt < s.changedAt-timeResolutionSeconds || s.isConfirmed() || s.hasMoved():
 	case isInside == s.isInside:
 		s.confirmingClients[m.client] = true
 	case slices.Contains(s.clients, m.client):

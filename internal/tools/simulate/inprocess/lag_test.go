@@ -215,3 +215,17 @@ func TestArmWithoutAClientOfACommunityKeepsItsGroup(t *testing.T) {
 	f.runRounds(2, 24, selected)
 	require.True(t, len(f.backend.state.Groups) == 1, "the absent group is not retired")
 }
+
+func TestNewDialectThatReportsOnceBesideChangingSignaturesIsSplit(t *testing.T) {
+	t.Parallel()
+	f := newDecidingFleet(t)
+	language := f.addCommunity(f.drawPoint(nil, 1), 60, 60)
+	f.trainUntilGrouped(language)
+	dialect := f.addCommunity(f.drawPoint(language.optimum, 1), 20, 20)
+	moveOptima(f.drawPoint(nil, 0.1), language)
+	for _, device := range slices.Concat(language.devices, dialect.devices) {
+		require.NoError(t, f.backend.Upload(t.Context(), f.prepareUpload(device)))
+	}
+	f.flushEpoch(1)
+	require.True(t, f.findGroup(dialect) != f.findGroup(language), "the dialect has no group")
+}
