@@ -37,3 +37,8 @@ That is how an even client can deploy a model that is better than the initial on
 
 It was not built. The reply would have to name the second nearest entry, each device would download it, and all three libraries would change.
 The mean of two separately trained neural models may also be far worse than that of two factorized bigram models; that is unmeasured, and should come first.
+
+## Still open
+
+The independent reviewer `triage` (a model) measured that the midpoint of the offer and the initial model beats local training for even mixtures (4.060 against 4.100, and 4.128 against 4.208).
+It needs a further stored model and its conformance cases in three libraries, and was not built. `TestClientThatMixesTwoCommunitiesBeatsLocalTraining` is the expected failure.
