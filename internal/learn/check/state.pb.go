@@ -70,7 +70,7 @@ func (x Result_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Verdict.Descriptor instead.
 func (Result_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // State is the release check of one group. Times are task time in seconds.
@@ -126,9 +126,11 @@ type State struct {
 	Progress *pacing.Progress `protobuf:"bytes,120,opt,name=progress,proto3" json:"progress,omitempty"`
 	Metrics  *metric.State    `protobuf:"bytes,123,opt,name=metrics,proto3" json:"metrics,omitempty"`
 	// Absent in a private task.
-	Contributors  *Contributors `protobuf:"bytes,140,opt,name=contributors,proto3" json:"contributors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Contributors *Contributors `protobuf:"bytes,140,opt,name=contributors,proto3" json:"contributors,omitempty"`
+	// The last groups that were folded into this one, also through others, while their head was another group's entry.
+	FoldedChildren []*FoldedChild `protobuf:"bytes,260,rep,name=folded_children,json=foldedChildren,proto3" json:"folded_children,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -364,6 +366,82 @@ func (x *State) GetContributors() *Contributors {
 	return nil
 }
 
+func (x *State) GetFoldedChildren() []*FoldedChild {
+	if x != nil {
+		return x.FoldedChildren
+	}
+	return nil
+}
+
+// FoldedChild is a group that has ended, and the ID of its last head.
+type FoldedChild struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	EntryGroup    uint64                 `protobuf:"varint,2,opt,name=entry_group,json=entryGroup,proto3" json:"entry_group,omitempty"`
+	EntryVersion  uint64                 `protobuf:"varint,3,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	EntryIndex    uint32                 `protobuf:"varint,4,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoldedChild) Reset() {
+	*x = FoldedChild{}
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoldedChild) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoldedChild) ProtoMessage() {}
+
+func (x *FoldedChild) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoldedChild.ProtoReflect.Descriptor instead.
+func (*FoldedChild) Descriptor() ([]byte, []int) {
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FoldedChild) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *FoldedChild) GetEntryGroup() uint64 {
+	if x != nil {
+		return x.EntryGroup
+	}
+	return 0
+}
+
+func (x *FoldedChild) GetEntryVersion() uint64 {
+	if x != nil {
+		return x.EntryVersion
+	}
+	return 0
+}
+
+func (x *FoldedChild) GetEntryIndex() uint32 {
+	if x != nil {
+		return x.EntryIndex
+	}
+	return 0
+}
+
 // Contributors gives the models of a group their contribution versions. See contributors.go.
 type Contributors struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -386,7 +464,7 @@ type Contributors struct {
 
 func (x *Contributors) Reset() {
 	*x = Contributors{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +476,7 @@ func (x *Contributors) String() string {
 func (*Contributors) ProtoMessage() {}
 
 func (x *Contributors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +489,7 @@ func (x *Contributors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contributors.ProtoReflect.Descriptor instead.
 func (*Contributors) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Contributors) GetClients() []uint32 {
@@ -493,7 +571,7 @@ type TrackedClient struct {
 
 func (x *TrackedClient) Reset() {
 	*x = TrackedClient{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +583,7 @@ func (x *TrackedClient) String() string {
 func (*TrackedClient) ProtoMessage() {}
 
 func (x *TrackedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +596,7 @@ func (x *TrackedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackedClient.ProtoReflect.Descriptor instead.
 func (*TrackedClient) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TrackedClient) GetClient() uint64 {
@@ -568,7 +646,7 @@ type Reporter struct {
 
 func (x *Reporter) Reset() {
 	*x = Reporter{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +658,7 @@ func (x *Reporter) String() string {
 func (*Reporter) ProtoMessage() {}
 
 func (x *Reporter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +671,7 @@ func (x *Reporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
 func (*Reporter) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reporter) GetClient() uint64 {
@@ -637,7 +715,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +727,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +740,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lag) GetFirstVersion() uint64 {
@@ -726,7 +804,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +816,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +829,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Trial) GetVersion() uint64 {
@@ -816,7 +894,7 @@ type Gain struct {
 
 func (x *Gain) Reset() {
 	*x = Gain{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +906,7 @@ func (x *Gain) String() string {
 func (*Gain) ProtoMessage() {}
 
 func (x *Gain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +919,7 @@ func (x *Gain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gain.ProtoReflect.Descriptor instead.
 func (*Gain) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gain) GetRunnerUp() uint64 {
@@ -907,7 +985,7 @@ type PendingGain struct {
 
 func (x *PendingGain) Reset() {
 	*x = PendingGain{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +997,7 @@ func (x *PendingGain) String() string {
 func (*PendingGain) ProtoMessage() {}
 
 func (x *PendingGain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1010,7 @@ func (x *PendingGain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingGain.ProtoReflect.Descriptor instead.
 func (*PendingGain) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PendingGain) GetMeanGain() float64 {
@@ -990,7 +1068,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1080,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1093,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Vote) GetClient() uint64 {
@@ -1093,7 +1171,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[9]
+	mi := &file_internal_learn_check_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1183,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[9]
+	mi := &file_internal_learn_check_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1196,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetVerdict() Result_Verdict {
@@ -1196,8 +1274,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\xf3\n" +
-	"\n" +
+	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\xb6\v\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1232,9 +1309,17 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x0ftracked_clients\x180 \x03(\v2\x19.acfl.check.TrackedClientR\x0etrackedClients\x121\n" +
 	"\bprogress\x18x \x01(\v2\x15.acfl.pacing.ProgressR\bprogress\x12,\n" +
 	"\ametrics\x18{ \x01(\v2\x12.acfl.metric.StateR\ametrics\x12=\n" +
-	"\fcontributors\x18\x8c\x01 \x01(\v2\x18.acfl.check.ContributorsR\fcontributorsB\x0e\n" +
+	"\fcontributors\x18\x8c\x01 \x01(\v2\x18.acfl.check.ContributorsR\fcontributors\x12A\n" +
+	"\x0ffolded_children\x18\x84\x02 \x03(\v2\x17.acfl.check.FoldedChildR\x0efoldedChildrenB\x0e\n" +
 	"\f_reported_atB\x13\n" +
-	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100J\x04\by\x10zJ\x04\bz\x10{\"\xf3\x02\n" +
+	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100J\x04\by\x10zJ\x04\bz\x10{\"\x8a\x01\n" +
+	"\vFoldedChild\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1f\n" +
+	"\ventry_group\x18\x02 \x01(\x04R\n" +
+	"entryGroup\x12#\n" +
+	"\rentry_version\x18\x03 \x01(\x04R\fentryVersion\x12\x1f\n" +
+	"\ventry_index\x18\x04 \x01(\rR\n" +
+	"entryIndex\"\xf3\x02\n" +
 	"\fContributors\x12\x18\n" +
 	"\aclients\x18\x01 \x03(\aR\aclients\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12+\n" +
@@ -1331,43 +1416,45 @@ func file_internal_learn_check_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_learn_check_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_learn_check_state_proto_goTypes = []any{
 	(Result_Verdict)(0),        // 0: acfl.check.Result.Verdict
 	(*State)(nil),              // 1: acfl.check.State
-	(*Contributors)(nil),       // 2: acfl.check.Contributors
-	(*TrackedClient)(nil),      // 3: acfl.check.TrackedClient
-	(*Reporter)(nil),           // 4: acfl.check.Reporter
-	(*Lag)(nil),                // 5: acfl.check.Lag
-	(*Trial)(nil),              // 6: acfl.check.Trial
-	(*Gain)(nil),               // 7: acfl.check.Gain
-	(*PendingGain)(nil),        // 8: acfl.check.PendingGain
-	(*Vote)(nil),               // 9: acfl.check.Vote
-	(*Result)(nil),             // 10: acfl.check.Result
-	(*optimizer.Snapshot)(nil), // 11: acfl.optimizer.Snapshot
-	(*pacing.Progress)(nil),    // 12: acfl.pacing.Progress
-	(*metric.State)(nil),       // 13: acfl.metric.State
+	(*FoldedChild)(nil),        // 2: acfl.check.FoldedChild
+	(*Contributors)(nil),       // 3: acfl.check.Contributors
+	(*TrackedClient)(nil),      // 4: acfl.check.TrackedClient
+	(*Reporter)(nil),           // 5: acfl.check.Reporter
+	(*Lag)(nil),                // 6: acfl.check.Lag
+	(*Trial)(nil),              // 7: acfl.check.Trial
+	(*Gain)(nil),               // 8: acfl.check.Gain
+	(*PendingGain)(nil),        // 9: acfl.check.PendingGain
+	(*Vote)(nil),               // 10: acfl.check.Vote
+	(*Result)(nil),             // 11: acfl.check.Result
+	(*optimizer.Snapshot)(nil), // 12: acfl.optimizer.Snapshot
+	(*pacing.Progress)(nil),    // 13: acfl.pacing.Progress
+	(*metric.State)(nil),       // 14: acfl.metric.State
 }
 var file_internal_learn_check_state_proto_depIdxs = []int32{
-	5,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
-	11, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
-	6,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
-	10, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
-	4,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
-	7,  // 5: acfl.check.State.gain:type_name -> acfl.check.Gain
-	3,  // 6: acfl.check.State.tracked_clients:type_name -> acfl.check.TrackedClient
-	12, // 7: acfl.check.State.progress:type_name -> acfl.pacing.Progress
-	13, // 8: acfl.check.State.metrics:type_name -> acfl.metric.State
-	2,  // 9: acfl.check.State.contributors:type_name -> acfl.check.Contributors
-	9,  // 10: acfl.check.Trial.votes:type_name -> acfl.check.Vote
-	9,  // 11: acfl.check.Gain.votes:type_name -> acfl.check.Vote
-	8,  // 12: acfl.check.Gain.pending:type_name -> acfl.check.PendingGain
-	0,  // 13: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
+	12, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
+	7,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
+	11, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
+	5,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
+	8,  // 5: acfl.check.State.gain:type_name -> acfl.check.Gain
+	4,  // 6: acfl.check.State.tracked_clients:type_name -> acfl.check.TrackedClient
+	13, // 7: acfl.check.State.progress:type_name -> acfl.pacing.Progress
+	14, // 8: acfl.check.State.metrics:type_name -> acfl.metric.State
+	3,  // 9: acfl.check.State.contributors:type_name -> acfl.check.Contributors
+	2,  // 10: acfl.check.State.folded_children:type_name -> acfl.check.FoldedChild
+	10, // 11: acfl.check.Trial.votes:type_name -> acfl.check.Vote
+	10, // 12: acfl.check.Gain.votes:type_name -> acfl.check.Vote
+	9,  // 13: acfl.check.Gain.pending:type_name -> acfl.check.PendingGain
+	0,  // 14: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_check_state_proto_init() }
@@ -1376,14 +1463,14 @@ func file_internal_learn_check_state_proto_init() {
 		return
 	}
 	file_internal_learn_check_state_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_learn_check_state_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_learn_check_state_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_check_state_proto_rawDesc), len(file_internal_learn_check_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,10 +7,11 @@ import (
 	"slices"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/learn/registry"
 )
 
-// maxWithdrawalCount bounds the rollbacks that one group remembers.
+// maxWithdrawalCount bounds the rollbacks, and the folded children, that one group remembers.
 const maxWithdrawalCount = 64
 
 // rollBackGroup points the group id to the entry of its checkpoint of version, and withdraws the entries that it has published since.
@@ -57,6 +58,7 @@ func (e *Editor) repointGroup(id uint64, entry *registry.Entry, firstDiscardedVe
 	former, group := e.state.Groups[id], e.state.Groups[id].clone()
 	group.Head, group.ReleasedVersion = entry, e.state.Version
 	group.Vectors, group.Check = newVectors(entry.Model), group.Check.Restart(e.state.Version)
+	group.Check.FoldedChildren = former.Check.FoldedChildren
 	group.addFormerEntries(former.Head)
 	e.state.Groups[id] = group
 	e.replacePool(e.state.Pool.DiscardModels(id, firstDiscardedVersion, e.state.Version, restoredMass))
@@ -124,6 +126,13 @@ func (e *Editor) withdrawEntries(id uint64, restored *registry.Entry) (events []
 			}
 			group.Checkpoints[index] = checkpoint.replaceEntries(isWithdrawn, restored)
 		}
+		group.Check.FoldedChildren = slices.DeleteFunc(group.Check.FoldedChildren, func(child *check.FoldedChild) bool {
+			if !withdrawal.Contains(registry.ID{Group: child.EntryGroup, Version: child.EntryVersion, Index: child.EntryIndex}) {
+				return false
+			}
+			group.addWithdrawals(e.newWithdrawal(child.Group, restored))
+			return true
+		})
 		e.state.Groups[seed.ID] = group
 	}
 	e.state.Groups[id].addWithdrawals(withdrawal)
@@ -138,8 +147,23 @@ func (e *Editor) newWithdrawal(id uint64, restored *registry.Entry) registry.Wit
 	return withdrawal
 }
 
+// addFoldedChildren remembers what a rollback of another group needs of the group id, which can outlast its fold's checkpoint.
+func (g *Group) addFoldedChildren(id uint64, folded *Group) {
+	all := slices.Concat(g.Check.FoldedChildren, folded.Check.FoldedChildren)
+	if head := folded.Head.ID; head.Group != id && !head.IsInitial() {
+		all = append(all, &check.FoldedChild{Group: id, EntryGroup: head.Group, EntryVersion: head.Version, EntryIndex: head.Index})
+	}
+	slices.SortStableFunc(all, func(left, right *check.FoldedChild) int { return cmp.Compare(left.EntryVersion, right.EntryVersion) })
+	g.Check.FoldedChildren = all[max(0, len(all)-maxWithdrawalCount):]
+}
+
 func (g *Group) addWithdrawals(withdrawals ...registry.Withdrawal) {
-	all := slices.Concat(g.Withdrawals, withdrawals)
+	all := slices.Clone(g.Withdrawals)
+	for _, withdrawal := range withdrawals {
+		if !slices.Contains(all, withdrawal) {
+			all = append(all, withdrawal)
+		}
+	}
 	slices.SortStableFunc(all, func(left, right registry.Withdrawal) int { return left.Last.Compare(right.Last) })
 	g.Withdrawals = all[max(0, len(all)-maxWithdrawalCount):]
 }

@@ -99,3 +99,17 @@ func TestRollbackWithdrawsModelsOfChildThatPrecedesManyMerges(t *testing.T) {
 	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: target.Version})
 	require.True(t, c.selectModel(2, registry.Client{Decides: true, Incumbent: incumbent}).IsIncumbentWithdrawn, "the child's model stays")
 }
+
+// The checkpoints of a group, and so that of the child's fold, end with it.
+func TestRollbackWithdrawsModelsOfChildWhoseSuccessorWasMerged(t *testing.T) {
+	c := newTrainedGroups(t, []float32{10, 0}, []float32{0, 10}, []float32{-10, 0})
+	target, otherTarget := c.Groups[1].Checkpoints[0], c.Groups[3].Checkpoints[0]
+	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, []float32{10, 1})[0].Child
+	client := registry.Client{Decides: true, Incumbent: registry.NewCandidateID(child, c.Version)}
+	c.applyOperation(api.Operation{Type: api.EventMerge, Group: child, Successor: 2})
+	c.applyOperation(api.Operation{Type: api.EventMerge, Group: 2, Successor: 3})
+	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 3, Version: otherTarget.Version})
+	require.True(t, !c.selectModel(3, client).IsIncumbentWithdrawn, "the rollback of another group withdraws the child's model")
+	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: target.Version})
+	require.True(t, c.selectModel(3, client).IsIncumbentWithdrawn, "the child's model stays")
+}
