@@ -151,6 +151,10 @@ func decodeReports(view *ledger.View) []check.Report {
 			Client: grouping.ClientKey(record.Client).GetContributorID(), ServedLoss: record.ServedLoss, Losses: record.Losses,
 			Metrics: record.Metrics,
 		}
+		// Losses are those of one group's models, but metrics describe the client.
+		if len(record.Metrics) > 0 {
+			reports[index].Group = view.ResolveGroup(record.Group).GetId()
+		}
 	}
 	return reports
 }
