@@ -8,6 +8,7 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/epoch/capacity/capacitypb"
+	"github.com/acfl/acfl/internal/learn/engine"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/storage/segment"
 )
@@ -51,10 +52,21 @@ func (m *Monitor) GetGroupLimits(ctx context.Context, state *catalog.State) (max
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	// Negation selects the size that a majority has at most.
-	plan.DiskBytes = -selectMajorityValue(voters, m.reports, func(report *capacitypb.Report) int64 {
+	exclusiveBytes := -selectMajorityValue(voters, m.reports, func(report *capacitypb.Report) int64 {
 		return -cmp.Or(report.GetExclusiveDiskBytes(), math.MaxInt64)
 	}, -math.MaxInt64)
-	return maxAddedCount, max(1, plan.CountMaxGroups())
+	return maxAddedCount, countMaxKeptGroups(state.State, catalog.BoundDefinitionBytes(state.View.Control.Task), len(voters), exclusiveBytes)
+}
+
+// countMaxKeptGroups never falls with an added voter. An odd count plans more space for an outage than the even one before it,
+// but a cluster must pass through it to grow.
+func countMaxKeptGroups(state *engine.State, definitionBytes int64, voterCount int, diskBytes int64) int {
+	count := 1
+	// One voter cannot grow.
+	for plannedCount := min(2, voterCount); plannedCount <= voterCount; plannedCount++ {
+		count = max(count, NewPlan(state, definitionBytes, plannedCount, diskBytes).CountMaxGroups())
+	}
+	return count
 }
 
 // measureExclusiveBytes returns Report.ExclusiveDiskBytes.

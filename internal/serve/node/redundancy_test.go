@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -187,6 +188,34 @@ func TestRemovalIsRefusedUnlessRemainingDisksCarryTheTasks(t *testing.T) {
 		c.diskBytes[0].Store(4 << 30)
 		time.Sleep(startupDuration)
 		require.NoError(c, c.getCoordinator(1).RemoveLostMember(c.ctx, 4))
+	})
+}
+
+// Five voters plan more space for an outage than four.
+func TestAddedVoterMakesNoGroupExcess(t *testing.T) {
+	runWithDisksOfPlannedSize(t, 4, func(c *smallDiskCluster) {
+		options := c.options[4]
+		options.NodeID, options.PeerListenAddress, options.Network = 5, "host5:1", c.network.GetHost("host5")
+		options.FS, options.Registerer = storetest.SmallDisk{FS: vfs.NewMem(), GetTotalBytes: c.diskBytes[0].Load}, nil
+		c.options[5] = options
+		c.startNode(5)
+		require.NoError(c, c.getCoordinator(1).AddMember(c.ctx, api.Member{NodeID: 5, PeerAddress: options.PeerListenAddress}))
+		time.Sleep(startupDuration)
+		c.waitForClusterStatus(1)
+		plan, groupCount := c.getPlan()
+		require.True(c, plan.CountMaxGroups() < groupCount, "five voters carry all %d groups", groupCount)
+
+		// Another program leaves the task too little for its reserve.
+		coordinator := c.getCoordinator(1)
+		fillerBytes := coordinator.Payloads.GetSpace().AvailableBytes - coordinator.Capacity.Reserve.GetLedgerBytes() - 4<<20
+		for _, options := range c.options {
+			file := require.Value(options.FS.Create("/filler", vfs.WriteCategoryUnspecified))
+			_, err := file.Write(make([]byte, fillerBytes))
+			require.NoError(c, errors.Join(err, file.Close()))
+		}
+		time.Sleep(startupDuration)
+		_, keptCount := coordinator.Capacity.GetGroupLimits(c.ctx, coordinator.Catalog.GetLoaded())
+		require.True(c, keptCount >= groupCount, "the task may keep %d of its %d groups", keptCount, groupCount)
 	})
 }
 
