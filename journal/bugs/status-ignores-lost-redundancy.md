@@ -24,3 +24,4 @@ without its shards, and the status would succeed. See also [the larger code](ear
 
 **Tests.** These failed without the fix: `TestAnyDiskCanBeLostOnceStatusSucceedsAfterRemovalOfLostNodes`, `TestRemovalIsRefusedUnlessRemainingDisksCarryTheTasks`.
 `TestScheduleWithLostMembers` wipes disks as soon as the status passes, and failed with 8 of 8 seeds before. `TestAnyMinorityCanBeLostAfterRepairForFewerVoters` decodes every chunk without each minority.
+With the fix, 297 seeds of that schedule passed, before the later changes of the ordinary removal.

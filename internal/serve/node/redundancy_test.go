@@ -34,11 +34,11 @@ func runWithHoldingNodes(t *testing.T, nodeCount uint64, test func(c *testCluste
 }
 
 // waitForClusterStatus returns as soon as every member passes the check of `acfl cluster status`.
-func (c *testCluster) waitForClusterStatus(nodeID uint64) {
+func (c *testCluster) waitForClusterStatus() {
 	c.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
-		members := c.getCoordinator(nodeID).GetStatus().Members
-		c.nodes[nodeID].ProbeMembers(c.ctx, members)
+		members := c.getCoordinator(1).GetStatus().Members
+		c.nodes[1].ProbeMembers(c.ctx, members)
 		if !slices.ContainsFunc(members, func(member api.Member) bool { return member.UnavailableReason != "" }) {
 			return
 		}
@@ -73,10 +73,10 @@ func TestAnyDiskCanBeLostOnceStatusSucceedsAfterRemovalOfLostNodes(t *testing.T)
 				}
 				c.network.Heal()
 				for _, ids := range removed {
-					c.waitForClusterStatus(1)
+					c.waitForClusterStatus()
 					c.removeLostNodes(ids...)
 				}
-				c.waitForClusterStatus(1)
+				c.waitForClusterStatus()
 
 				// The restart empties the caches.
 				c.stopNodes()
@@ -102,7 +102,7 @@ func TestRemovalFirstPublishesUpdatesThatLackSpareFragment(t *testing.T) {
 			c.contributeUpdate(1, marker, marker)
 		}
 		c.network.Heal()
-		c.waitForClusterStatus(1)
+		c.waitForClusterStatus()
 		removal := make(chan error)
 		go func() { removal <- c.getCoordinator(1).RemoveMember(c.ctx, 3) }()
 		view := require.Value(c.nodes[1].ledger.WaitForView(c.ctx, func(view *ledger.View) bool { return len(view.Control.Voters) == 3 }))
@@ -201,7 +201,7 @@ func TestAddedVoterMakesNoGroupExcess(t *testing.T) {
 		c.startNode(5)
 		require.NoError(c, c.getCoordinator(1).AddMember(c.ctx, api.Member{NodeID: 5, PeerAddress: options.PeerListenAddress}))
 		time.Sleep(startupDuration)
-		c.waitForClusterStatus(1)
+		c.waitForClusterStatus()
 		plan, groupCount := c.getPlan()
 		require.True(c, plan.CountMaxGroups() < groupCount, "five voters carry all %d groups", groupCount)
 
