@@ -56,13 +56,14 @@ def test_reduced_model_decodes_to_initial_model(task, reference, read_vector, en
         np.testing.assert_allclose(actual, expected, rtol=0, atol=max_error)
 
 
-def test_encoded_task_has_task_id_of_vector(cluster, task, read_vector):
+def test_encoded_task_has_model_id_of_vector(cluster, task, read_vector):
     tensors, metadata = decode_tensors(read_vector("task.safetensors"))
     prefix = "__signature_scale__."
     scale_names = [name for name in tensors if name.startswith(prefix)]
     scales = {name.removeprefix(prefix): tensors.pop(name) for name in scale_names}
     task_file = acfl.encode_task(tensors, signature_scales=scales, **json.loads(metadata["acfl"]))
-    assert cluster.create_task(task_file).task_id == task.task_id
+    cluster.create_task(task_file)
+    assert [listed["model_id"] for listed in cluster.list_client_tasks("phone")] == [task.task_id]
 
 
 @pytest.mark.parametrize("encoding", ["f32", "f16", "bf16", "i8"])
