@@ -104,6 +104,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## Tools and deployment
 
 - [Checking exactly-once in the parameters](verification.md)
+- [What the fault tests reach](fault-test-reach.md)
 - [The load generator](load-generator.md), and [its load for many large models](target-load.md)
 - [What a simulated client computes](simulated-clients.md), and [replaying a trace](replay-and-comparison.md)
 - [A neural benchmark](neural-benchmark.md)

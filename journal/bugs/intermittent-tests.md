@@ -14,3 +14,10 @@
 
 With about twelve runnable threads for each core, three more tests failed once. None was changed. `TestLargeModelTransfers` counted the bytes of uploads that were resent after a replication timeout.
 `TestClients` got `unavailable` from a node that was over 1 s behind, and timed out in a wait. `TestVerifyChecksNodeProcessesUnderFaults` ended before its first fault.
+
+## Later causes
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestVerifyChecksNodeProcessesUnderFaults` | A bug of `acfl verify`: the start of the other tasks counted against the duration, so a slow run passed without any fault | It always injects one. `TestLateInjectorStillInjectsOneFault` fails without that |
+| `TestLargeModelTransfers` | The test was wrong: it added up the attempts of an upload, although a client must resend after a node's timeout | It omits the attempts that a node has failed. The limit is unchanged |
