@@ -12,3 +12,5 @@
 
 - A covered client whose group changes its deltas but not its signatures sends the same requests as one that drifted along.
 - An uncovered client of an unchecked group looks like an outlier that the head suits. With the initial model instead, six learning tests stayed near their initial error, since the client trains from its offer.
+
+`TestOfferWithoutDeviceRuleSuitsClientThatLooksLikeItsGroup` is an expected failure for both, with the errors 4.18 and 1.44.
