@@ -22,4 +22,6 @@ The older sum is shown. The next replaces it when it has 95% of the same clients
 
 **Result.** `TestComparisonIsCalibratedAndFindsATrueDifference` simulates 200 A/A tests: a 90/10 split, one large and 12 small groups, a fifth of the clients with 70% of the rounds and higher values, and one arm paced to 6 hours. 10 differences exceed two standard errors, and a true difference of 0.04 is found in 20 of 20 tests.
 
-**Cost.** Up to 8 KB for each group of a task with metrics. In a group whose sample changes daily, a report counts for one to two days, where the latest 2,000 could span hours. The shares of failures stay running means over rounds, so they are as quick as before.
+[Three later corrections](bugs/metric-periods-leak-and-drop-clients.md) track the clients of each metric, and round a reading.
+
+**Cost.** Up to 10 KB, or 14 KB with 16 metrics, for each group of a task with metrics. In a group whose sample changes daily, a report counts for one to two days, where the latest 2,000 could span hours. The shares of failures stay running means over rounds, so they are as quick as before.

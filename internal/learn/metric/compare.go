@@ -107,6 +107,8 @@ type estimate struct {
 	clientCount           uint64
 	// varianceError is the denominator of the Welch-Satterthwaite equation.
 	varianceError float64
+	// clientVariance is that of the clients' values. Only poolGroups sets it.
+	clientVariance float64
 }
 
 func (e *estimate) addEstimate(weight float64, part estimate) {
@@ -121,7 +123,7 @@ func (e estimate) getSummary() api.MetricSummary {
 
 // poolGroups returns the mean over those groups that have the metric, with their share as its weight, and the share of all.
 func poolGroups(groups []api.Group, name string) (pooled estimate, totalShare float64) {
-	var squaredSum float64
+	var squaredSum, varianceSum float64
 	for _, group := range groups {
 		// Clients can report before their group's first update.
 		share := max(group.FleetShare, 1e-9)
@@ -129,18 +131,23 @@ func poolGroups(groups []api.Group, name string) (pooled estimate, totalShare fl
 		if summary, isReported := group.Metrics[name]; isReported {
 			variance := summary.StandardError * summary.StandardError
 			pooled.addEstimate(share, estimate{
-				1, summary.Mean, variance, summary.ClientCount, variance * variance / max(float64(summary.ClientCount)-1, 1),
+				weight: 1, sum: summary.Mean, variance: variance, clientCount: summary.ClientCount,
+				varianceError: variance * variance / max(float64(summary.ClientCount)-1, 1),
 			})
 			squaredSum += share * summary.Mean * summary.Mean
+			varianceSum += share * variance * max(float64(summary.ClientCount)-1, 1)
 		}
 	}
 	// The shares are estimates from the task's clients too.
-	pooled.variance += max(pooled.weight*squaredSum-pooled.sum*pooled.sum, 0) / max(float64(pooled.clientCount), 1)
+	spread := max(pooled.weight*squaredSum-pooled.sum*pooled.sum, 0)
+	pooled.variance += spread / max(float64(pooled.clientCount), 1)
+	pooled.clientVariance = (spread/pooled.weight + varianceSum) / pooled.weight
 	return pooled, totalShare
 }
 
 func compareMetric(strata []stratum, name string) Comparison {
 	var totals [2]estimate
+	var maxBias float64
 	comparison := Comparison{Name: name}
 	for _, groups := range strata {
 		a, shareA := poolGroups(groups[0], name)
@@ -154,6 +161,8 @@ func compareMetric(strata []stratum, name string) Comparison {
 		totals[0].addEstimate(weight, a)
 		totals[1].addEstimate(weight, b)
 		comparison.FleetShare += weight * coverage
+		// Only one task may have measured the missing clients. This is the most by which they can then move its mean.
+		maxBias += weight * math.Sqrt(max(a.clientVariance, b.clientVariance)*max(1-coverage, 0)/coverage)
 	}
 	comparison.A, comparison.B, comparison.FleetShare = totals[0].getSummary(), totals[1].getSummary(), min(comparison.FleetShare, 1)
 	comparison.Difference = comparison.B.Mean - comparison.A.Mean
@@ -163,5 +172,7 @@ func compareMetric(strata []stratum, name string) Comparison {
 		freedomCount := max(variance*variance/varianceError, 3)
 		comparison.StandardError /= math.Sqrt(1 - 2/freedomCount)
 	}
+	// Two errors cover that bias.
+	comparison.StandardError = math.Hypot(comparison.StandardError, maxBias/totals[0].weight/2)
 	return comparison
 }

@@ -96,3 +96,30 @@ func TestComparisonMatchesGroupsThroughSplitsAndMerges(t *testing.T) {
 	require.True(t, math.Abs(unrelated.A.Mean-0.52)+math.Abs(unrelated.B.Mean-0.32/0.9)+math.Abs(unrelated.FleetShare-0.9) < 1e-9,
 		"got %+v, expected each task's own mean", unrelated)
 }
+
+// Both tasks have equal clients. The second has no value for a dialect, which the first has merged, or which no event matches.
+func TestClientsThatOnlyOneTaskMeasuresCauseNoSignificantDifference(t *testing.T) {
+	newGroup := func(id uint64, share, mean, deviation float64, clientCount uint64) api.Group {
+		group := api.Group{ID: id, GroupFleet: api.GroupFleet{FleetShare: share}}
+		if clientCount > 0 {
+			standardError := deviation / math.Sqrt(float64(clientCount-1))
+			group.Metrics = map[string]api.MetricSummary{"top_1": {Mean: mean, StandardError: standardError, ClientCount: clientCount}}
+		}
+		return group
+	}
+	for name, arms := range map[string][2]Arm{
+		"merged": {{
+			Groups: []api.Group{newGroup(1, 1, 0.568, 0.11, 900)},
+			Events: []api.Event{commonEvent, {Type: api.EventMerge, Group: 2, Successor: 1}},
+		}, {
+			Groups: []api.Group{newGroup(1, 0.92, 0.6, 0.02, 90), newGroup(2, 0.08, 0, 0, 0)}, Events: []api.Event{commonEvent},
+		}},
+		"unmatched": {
+			{Groups: []api.Group{newGroup(1, 0.6, 0.6, 0.02, 540), newGroup(2, 0.4, 0.3, 0.02, 360)}},
+			{Groups: []api.Group{newGroup(1, 0.6, 0.6, 0.02, 60), newGroup(2, 0.4, 0, 0, 0)}},
+		},
+	} {
+		comparison := Compare(arms)[0]
+		require.True(t, math.Abs(comparison.Difference) <= 2*comparison.StandardError, "%s: got %+v", name, comparison)
+	}
+}

@@ -123,14 +123,26 @@ func (s *State) Summarize(settingsVersion uint64) (map[string]api.MetricSummary,
 		switch reason, isFailure := strings.CutPrefix(mean.Name, failurePrefix); {
 		case s.SettingsVersion != settingsVersion || mean.Count == 0:
 		case !isFailure:
-			// The weights leave the precision of this many equal ones.
-			effectiveCount := mean.Count * mean.Count / (mean.Count + mean.ExcessSquaredWeight)
-			summaries[mean.Name] = api.MetricSummary{
-				Mean: mean.Value, StandardError: math.Sqrt(mean.Variance / max(effectiveCount-1, 1)), ClientCount: uint64(math.Round(mean.Count)),
-			}
+			summaries[mean.Name] = mean.summarize()
 		case mean.Value >= 0.5/maxReportCount: // A lower share has decayed below that of any single report.
 			failureShares[api.FailureReason(reason)] = mean.Value
 		}
 	}
 	return summaries, failureShares
+}
+
+// summarize rounds the mean and its error by about what one client adds to them. Two sums can have the same clients but one,
+// and those can repeat their values. The difference of the readings then tells no more than the spread of the group does.
+func (m *Mean) summarize() api.MetricSummary {
+	summary := api.MetricSummary{Mean: m.Value, ClientCount: uint64(math.Round(m.Count))}
+	// The weights leave the precision of this many equal ones.
+	effectiveCount := m.Count * m.Count / (m.Count + m.ExcessSquaredWeight)
+	if m.Variance > 0 {
+		_, exponent := math.Frexp(2 * math.Sqrt(m.Variance) / effectiveCount)
+		step, logStep := math.Ldexp(1, exponent), 2/effectiveCount
+		standardError := math.Sqrt(m.Variance/max(effectiveCount-1, 1) + step*step/12)
+		summary.Mean = step * math.Round(m.Value/step)
+		summary.StandardError = math.Exp(logStep * math.Round(math.Log(standardError)/logStep))
+	}
+	return summary
 }

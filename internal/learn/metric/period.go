@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -11,8 +12,9 @@ import (
 )
 
 // No value of a client is stored beyond its batch, so a later report cannot replace it. Instead each metric has two sums, each
-// of the first report of every client since that sum began. The older one is shown. The next one replaces it once it has nearly
-// all the same clients, or has lasted periodSeconds. So how often a client reports does not change its weight.
+// of the first report of every client since that sum began. The older one is shown. The next one replaces it once it has
+// lasted periodSeconds, or earlier if, for every metric, it has nearly all clients since the last such replacement.
+// So how often a client reports, or has a metric, does not change its weight.
 //
 // A batch enters both sums if its clients are new, and otherwise only the next. So any two shown sums differ by whole batches.
 const (
@@ -22,23 +24,32 @@ const (
 	replacingShare = 0.95
 	// maxSampleCount gives a mean over any number of clients the precision of about twice as many.
 	maxSampleCount = 1024
+	// droppedBitShift separates the two halves of a mask in Sample.MetricMasks.
+	droppedBitShift = maxDefinitionCount
 )
 
 func hashClient(client uint64) uint32 { return uint32(client * 0x9e3779b97f4a7c15 >> 32) }
 
-// admitClient returns 0 if client was added before or is outside the sample, and otherwise the inverse of the probability
-// with which it was admitted. So the early clients, which are the frequent ones, weigh no more than the others.
-func (s *Sample) admitClient(client uint64) (weight float64) {
+// admitClient returns 0 if client was added before with metricBit or is outside the sample, and otherwise the inverse of the
+// probability with which it was admitted. So the early clients, which are the frequent ones, weigh no more than the others.
+func (s *Sample) admitClient(client uint64, metricBit uint32) (weight float64) {
 	hash := hashClient(client)
 	index, isKnown := slices.BinarySearch(s.Hashes, hash)
-	if isKnown || s.Limit != 0 && hash >= s.Limit {
+	if isKnown && s.MetricMasks[index]&metricBit != 0 || s.Limit != 0 && hash >= s.Limit {
 		return 0
 	}
-	weight = 1 / s.getSampledShare()
-	if s.Hashes = slices.Insert(s.Hashes, index, hash); len(s.Hashes) > maxSampleCount {
-		s.Hashes, s.Limit = s.Hashes[:maxSampleCount], s.Hashes[maxSampleCount]
+	if !isKnown {
+		s.Hashes, s.MetricMasks = slices.Insert(s.Hashes, index, hash), slices.Insert(s.MetricMasks, index, 0)
 	}
-	return weight
+	s.MetricMasks[index] |= metricBit
+	return 1 / s.getSampledShare()
+}
+
+// dropExcess follows the calls of admitClient for one report, so that all its metrics have one probability.
+func (s *Sample) dropExcess() {
+	if len(s.Hashes) > maxSampleCount {
+		s.Hashes, s.MetricMasks, s.Limit = s.Hashes[:maxSampleCount], s.MetricMasks[:maxSampleCount], s.Hashes[maxSampleCount]
+	}
 }
 
 func (s *Sample) getSampledShare() float64 {
@@ -53,20 +64,62 @@ func (s *Sample) hasClient(client uint64) bool {
 	return isKnown
 }
 
-// isNextComplete reports whether the next sums have replacingShare of the shown clients, of which they are a subset.
-func (s *State) isNextComplete() bool {
-	count := len(s.NextClients.Hashes)
-	if s.Clients.Limit != 0 {
-		count, _ = slices.BinarySearch(s.NextClients.Hashes, s.Clients.Limit)
+// countClients returns, for each metric, the number of its present and dropped clients with a hash below limit, unless that is 0.
+func (s *Sample) countClients(limit uint32) (counts [droppedBitShift]int) {
+	for index, mask := range s.MetricMasks {
+		for mask = joinDroppedBits(mask); mask != 0 && (limit == 0 || s.Hashes[index] < limit); mask &= mask - 1 {
+			counts[bits.TrailingZeros32(mask)]++
+		}
 	}
-	return float64(count) >= replacingShare*float64(len(s.Clients.Hashes))
+	return counts
+}
+
+func joinDroppedBits(mask uint32) uint32 {
+	return (mask | mask>>droppedBitShift) % (1 << droppedBitShift)
+}
+
+// markDroppedClients lets each client that kept lacks enter the sums again, and still counts it for isNextComplete.
+// Otherwise each early replacement could drop further rare clients.
+func (s *Sample) markDroppedClients(kept *Sample) {
+	for index, hash := range s.Hashes {
+		var keptMask uint32
+		if keptIndex, isKept := slices.BinarySearch(kept.Hashes, hash); isKept {
+			keptMask = kept.MetricMasks[keptIndex]
+		}
+		s.MetricMasks[index] = keptMask | (joinDroppedBits(s.MetricMasks[index])&^keptMask)<<droppedBitShift
+	}
+}
+
+// isNextComplete reports whether each metric's next sum has replacingShare of its Clients, of which they are a subset.
+func (s *State) isNextComplete() bool {
+	if float64(len(s.NextClients.Hashes)) < replacingShare*float64(len(s.Clients.Hashes)) {
+		return false
+	}
+	nextCounts := s.NextClients.countClients(s.Clients.Limit)
+	for bit, count := range s.Clients.countClients(0) {
+		if float64(nextCounts[bit]) < replacingShare*float64(count) {
+			return false
+		}
+	}
+	return true
 }
 
 // deleteClient accepts a nil receiver.
 func (s *Sample) deleteClient(client uint64) {
-	if s != nil {
-		s.Hashes = slices.DeleteFunc(s.Hashes, func(hash uint32) bool { return hash == hashClient(client) })
+	if index, isKnown := slices.BinarySearch(s.GetHashes(), hashClient(client)); isKnown {
+		s.Hashes, s.MetricMasks = slices.Delete(s.Hashes, index, index+1), slices.Delete(s.MetricMasks, index, index+1)
 	}
+}
+
+// getMetricBit returns the bit of mean, a declared metric of s, in the masks of a Sample.
+func (s *State) getMetricBit(mean *Mean) uint32 {
+	bit := uint32(1)
+	for _, earlier := range s.Means[:slices.Index(s.Means, mean)] {
+		if !earlier.isFailure() {
+			bit <<= 1
+		}
+	}
+	return bit
 }
 
 func (s *State) addValues(client uint64, values map[string]float64, minClientCount int, now float64) {
@@ -79,14 +132,17 @@ func (s *State) addValues(client uint64, values map[string]float64, minClientCou
 		isOverdue = !s.replaceSums(minClientCount, now) && isOverdue
 	}
 	if len(s.RecentClients.Hashes) < minClientCount {
-		s.RecentClients.admitClient(client)
+		s.RecentClients.admitClient(client, 1)
 	}
-	shownWeight, nextWeight := s.Clients.admitClient(client), s.NextClients.admitClient(client)
-	if nextWeight == 0 {
-		return
-	}
+	hasRepeatedMetric := false
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		mean := s.ensureMean(name)
+		metricBit := s.getMetricBit(mean)
+		shownWeight, nextWeight := s.Clients.admitClient(client, metricBit), s.NextClients.admitClient(client, metricBit)
+		if nextWeight == 0 {
+			continue
+		}
+		hasRepeatedMetric = hasRepeatedMetric || shownWeight == 0
 		mean.addFirstRow(client, values[name], shownWeight, nextWeight, minClientCount)
 		// A stream of new clients must not keep an overdue replacement waiting for RecentClients.
 		if len(mean.Rows) >= minClientCount && !isOverdue {
@@ -95,7 +151,8 @@ func (s *State) addValues(client uint64, values map[string]float64, minClientCou
 			s.RecentClients = &Sample{}
 		}
 	}
-	if isOverdue || shownWeight == 0 && s.isNextComplete() {
+	s.Clients.dropExcess()
+	if s.NextClients.dropExcess(); isOverdue || hasRepeatedMetric && s.isNextComplete() {
 		s.replaceSums(minClientCount, now)
 	}
 }
@@ -137,7 +194,12 @@ func (s *State) replaceSums(minClientCount int, now float64) (isReplaced bool) {
 	if len(s.NextClients.Hashes) < minClientCount || len(s.RecentClients.Hashes) < minClientCount && slices.ContainsFunc(s.Means, isChanged) {
 		return false
 	}
-	s.Clients, s.NextClients, s.RecentClients, s.NextStartedAt = s.NextClients, &Sample{}, &Sample{}, now
+	if now-s.NextStartedAt >= periodSeconds {
+		s.Clients = s.NextClients
+	} else {
+		s.Clients.markDroppedClients(s.NextClients)
+	}
+	s.NextClients, s.RecentClients, s.NextStartedAt = &Sample{}, &Sample{}, now
 	for index, mean := range s.Means {
 		if mean.isFailure() {
 			continue

@@ -28,7 +28,8 @@ type State struct {
 	// Each client that has reported sets one bit, which many others share.
 	ClientMask []byte  `protobuf:"bytes,2,opt,name=client_mask,json=clientMask,proto3" json:"client_mask,omitempty"`
 	Means      []*Mean `protobuf:"bytes,3,rep,name=means,proto3" json:"means,omitempty"`
-	// The clients of the declared metrics' shown sums, and of their next ones, which began at task time next_started_at.
+	// The clients of the declared metrics' sums since their last overdue replacement, and those of their next ones,
+	// which began at task time next_started_at.
 	Clients       *Sample `protobuf:"bytes,4,opt,name=clients,proto3" json:"clients,omitempty"`
 	NextClients   *Sample `protobuf:"bytes,5,opt,name=next_clients,json=nextClients,proto3" json:"next_clients,omitempty"`
 	NextStartedAt float64 `protobuf:"fixed64,6,opt,name=next_started_at,json=nextStartedAt,proto3" json:"next_started_at,omitempty"`
@@ -122,7 +123,10 @@ type Sample struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Hashes []uint32               `protobuf:"fixed32,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
 	// If not 0, the lowest hash that was left out.
-	Limit         uint32 `protobuf:"fixed32,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"fixed32,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Parallel to hashes. Bit n is set if the client has reported the group's declared metric number n,
+	// and bit 16 + n instead if an early replacement has dropped that report.
+	MetricMasks   []uint32 `protobuf:"varint,3,rep,packed,name=metric_masks,json=metricMasks,proto3" json:"metric_masks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +173,13 @@ func (x *Sample) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *Sample) GetMetricMasks() []uint32 {
+	if x != nil {
+		return x.MetricMasks
+	}
+	return nil
 }
 
 // Mean is the mean of one metric, or the running mean of one reason of failures.
@@ -350,10 +361,11 @@ const file_internal_learn_metric_state_proto_rawDesc = "" +
 	"\aclients\x18\x04 \x01(\v2\x13.acfl.metric.SampleR\aclients\x126\n" +
 	"\fnext_clients\x18\x05 \x01(\v2\x13.acfl.metric.SampleR\vnextClients\x12&\n" +
 	"\x0fnext_started_at\x18\x06 \x01(\x01R\rnextStartedAt\x12:\n" +
-	"\x0erecent_clients\x18\a \x01(\v2\x13.acfl.metric.SampleR\rrecentClients\"6\n" +
+	"\x0erecent_clients\x18\a \x01(\v2\x13.acfl.metric.SampleR\rrecentClients\"Y\n" +
 	"\x06Sample\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\aR\x06hashes\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\aR\x05limit\"\xe3\x01\n" +
+	"\x05limit\x18\x02 \x01(\aR\x05limit\x12!\n" +
+	"\fmetric_masks\x18\x03 \x03(\rR\vmetricMasks\"\xe3\x01\n" +
 	"\x04Mean\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value\x12\x1a\n" +
