@@ -17,4 +17,4 @@
 
 **A wrong idea.** A run that finds its marker gone could delete its own manifest. But another command may already have counted that backup and deleted the earlier ones, which would leave none.
 
-**Limits.** The loss of both files of a backup that is not the latest looks like its deletion. A destination that only 0.4.0 has written has no inventory: `--all-tasks` restores all its tasks, those with the latest backups first. An entry without a cluster counts as deleted if the first cluster that writes the inventory lacks the task; the restore names it.
+**Limits.** The loss of both files of a backup that is not the latest looks like its deletion. A destination that only 0.4.0 has written has no inventory: `--all-tasks` restores all its tasks, those with the latest backups first. A task without a recorded cluster never counts as deleted ([bug](bugs/inventory-forgets-losses-and-invents-deletions.md)).

@@ -11,6 +11,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func (c *testCluster) createNamedTask(name string) {
@@ -165,6 +166,69 @@ func TestEmptyClusterDeclaresNoTaskDeleted(t *testing.T) {
 	target.requireFailure("task_not_found", "backup", "--task", "emoji", "--to", destination)
 	target.requireOutput("restored", "restore", "--all-tasks", "--from", destination)
 	target.requireTaskNames("emoji")
+}
+
+func TestNewClusterDeclaresNoUnrecordedTaskDeleted(t *testing.T) {
+	t.Parallel()
+	source, target, destination := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil), t.TempDir()
+	source.createTask()
+	source.createNamedTask("emoji")
+	source.requireOutput("Verified", "backup", "--all-tasks", "--to", destination)
+	// Release 0.4.0 wrote no inventory.
+	require.NoError(t, os.Remove(filepath.Join(destination, "acfl.inventory")))
+	target.requireOutput("restored", "restore", "--from", destination)
+	for range 2 {
+		target.requireOutput("Verified", "backup", "--all-tasks", "--to", destination)
+	}
+	target.requireOutput("restored", "restore", "--all-tasks", "--from", destination, "--replace", "--yes")
+	target.requireTaskNames("default", "emoji")
+}
+
+func TestLossStaysOnRecordUntilItsTaskHasALaterBackup(t *testing.T) {
+	t.Parallel()
+	c, destination := startTestCluster(t, 1, nil), t.TempDir()
+	c.createTask()
+	c.createNamedTask("emoji")
+	c.createNamedTask("swipe")
+	c.createNamedTask("trial")
+	c.requireOutput("Verified", "backup", "--all-tasks", "--to", destination)
+	id := queryCluster[backupResult](c, "backup", "--task", "swipe", "--to", destination).Backups[0].ID
+	c.requireOutput("deleted", "task", "delete", "trial", "--yes")
+	for _, path := range []string{"emoji", "trial", "swipe/backups/" + id + ".marker", "swipe/backups/" + id + ".manifest"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(destination, path)))
+	}
+	for _, name := range []string{"emoji", "swipe"} {
+		c.requireOutput("Verified", "backup", "--to", destination)
+		_, err := executeCommand(t, "backups", destination, "--verify")
+		require.ErrorContains(t, err, "of task "+name+" is lost")
+		c.requireOutput("Verified", "backup", "--task", name, "--to", destination)
+	}
+	requireBackupCount(t, destination, 3+1+2)
+}
+
+// No cluster records the names of its deleted tasks.
+func TestTaskDeletedBeforeFirstBackupOfRestoredClusterStaysDeleted(t *testing.T) {
+	t.Parallel()
+	first, second, destination := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil), t.TempDir()
+	first.createTask()
+	first.createNamedTask("trial")
+	first.requireOutput("Verified", "backup", "--all-tasks", "--to", destination)
+	second.requireOutput("restored", "restore", "--all-tasks", "--from", destination)
+	second.requireOutput("deleted", "task", "delete", "trial", "--yes")
+	second.requireOutput("Verified", "backup", "--all-tasks", "--to", destination)
+	result := queryCluster[restoreResult](second, "restore", "--all-tasks", "--from", destination, "--replace", "--yes")
+	require.True(xfail.Mark(t), len(result.SkippedTasks) == 1, "the restore has skipped %v, expected trial", result.SkippedTasks)
+}
+
+func TestKeepDeletesTheBackupsThatReplacedARecreatedTask(t *testing.T) {
+	t.Parallel()
+	first, second, destination := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil), t.TempDir()
+	first.createTask()
+	first.requireOutput("Verified", "backup", "--to", destination)
+	second.createTask()
+	second.requireOutput("restored", "restore", "--from", destination, "--replace", "--yes")
+	result := queryCluster[backupResult](second, "backup", "--to", destination, "--keep", 1)
+	require.True(xfail.Mark(t), len(result.Backups[0].DeletedIDs) == 1, "the backup of the lost cluster stays")
 }
 
 func TestPruningKeepsLinksAndForeignFiles(t *testing.T) {

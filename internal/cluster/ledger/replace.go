@@ -161,12 +161,15 @@ func (v *View) countRemovedUpdates(catalog *ledgerpb.Catalog, ranges []*ledgerpb
 }
 
 // MergeClient gives live what it lacks of the backup's record restored: a higher sequence number, or a block that it has no record of.
-func MergeClient(live, restored *ledgerpb.Client) (isChanged bool) {
+// From format 6 on, that includes a block that follows its last unblock.
+func (v *View) MergeClient(live, restored *ledgerpb.Client) (isChanged bool) {
 	if restored.Sequence > live.Sequence {
 		// The declared digest is that of the earlier body, whose query must not get a receipt for this sequence number.
 		live.Sequence, live.BodyDigest, live.DeclaredDigest, isChanged = restored.Sequence, restored.BodyDigest, 0, true
 	}
-	if restored.Blocked && !live.Blocked && live.BlockChangeUnixMilliseconds == 0 && live.UnblockCount == 0 {
+	liveTime := live.BlockChangeUnixMilliseconds
+	isLater := v.HasFormat6() && liveTime != 0 && restored.BlockChangeUnixMilliseconds > liveTime
+	if restored.Blocked && !live.Blocked && (isLater || liveTime == 0 && live.UnblockCount == 0) {
 		live.Blocked, live.BlockChangeUnixMilliseconds, isChanged = true, restored.BlockChangeUnixMilliseconds, true
 	}
 	return isChanged
@@ -178,7 +181,7 @@ func (l *Ledger) mergeClients(store kv.Store, entries []*ledgerpb.ClientEntry) e
 		if err != nil {
 			return err
 		}
-		if MergeClient(client, entry.Client) {
+		if l.view.MergeClient(client, entry.Client) {
 			writeClient(store, l.view.getNamespace(), entry.Key, client)
 		}
 	}

@@ -71,3 +71,15 @@ func TestAbandonedReplacementFencesEarlierPublish(t *testing.T) {
 	require.True(t, h.GetView().GetSettledStamp() >= stamp, "stamp %d is not settled", stamp)
 	h.expectRejected(wrapPublish(publish))
 }
+
+func TestBackupAddsOnlyABlockThatFollowsTheLastUnblock(t *testing.T) {
+	for _, formatVersion := range []uint32{BaseFormatVersion, FormatVersion} {
+		view := &View{Control: &ledgerpb.Control{FormatVersion: formatVersion}}
+		for _, blockTime := range []int64{0, 10, 20, 30} {
+			live := &ledgerpb.Client{BlockChangeUnixMilliseconds: 20, UnblockCount: 1}
+			view.MergeClient(live, &ledgerpb.Client{Blocked: true, BlockChangeUnixMilliseconds: blockTime})
+			require.True(t, live.Blocked == (blockTime == 30 && formatVersion == FormatVersion),
+				"in format %d, a block at %d gives the record %v", formatVersion, blockTime, live)
+		}
+	}
+}

@@ -107,7 +107,7 @@ func (r *replacement) addEntries(_ context.Context, entries *ledgerpb.Import) er
 			return err
 		}
 		wasBlocked := live.Blocked
-		if isAhead = isAhead || entry.Client.Sequence > live.Sequence; ledger.MergeClient(live, entry.Client) {
+		if isAhead = isAhead || entry.Client.Sequence > live.Sequence; view.MergeClient(live, entry.Client) {
 			merged = append(merged, entry)
 		}
 		if live.Blocked != wasBlocked {

@@ -1,7 +1,6 @@
 package repository
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -168,21 +167,35 @@ func WriteInventory(
 	if err != nil || contents.inventory.Tasks == nil && !slices.ContainsFunc(list.Tasks, hasModel) {
 		return err
 	}
-	next := inventory{formatVersion, map[string]inventoryEntry{}}
-	for _, task := range contents.Tasks {
-		entry := contents.inventory.Tasks[task.Task]
-		// Only the cluster that had a task can have deleted it. Another may still await its restore.
-		if cmp.Or(entry.ClusterID, list.ClusterID) == list.ClusterID {
-			entry = inventoryEntry{ClusterID: list.ClusterID}
-		}
-		if entry.BackupIDs = task.IDs; len(task.runs) > 0 {
-			next.Tasks[task.Task] = entry
+	next, liveSeries := inventory{formatVersion, map[string]inventoryEntry{}}, map[string]Series{}
+	for _, live := range list.Tasks {
+		if hasModel(live) {
+			liveSeries[live.Name] = Series{live.TaskID, live.OriginID}
+			if slices.Contains(requestedNames, live.Name) {
+				next.Tasks[live.Name] = inventoryEntry{Series: liveSeries[live.Name], ClusterID: list.ClusterID}
+			}
 		}
 	}
-	for _, live := range list.Tasks {
-		if entry, isStored := next.Tasks[live.Name]; hasModel(live) && (isStored || slices.Contains(requestedNames, live.Name)) {
-			next.Tasks[live.Name] = inventoryEntry{Series{live.TaskID, live.OriginID}, list.ClusterID, entry.BackupIDs}
+	for _, task := range contents.Tasks {
+		entry, isRecorded := contents.inventory.Tasks[task.Task]
+		series, isLive := liveSeries[task.Task]
+		// Only the cluster that is known to have had a task can have deleted it. Another may still await its restore.
+		if isLive || entry.ClusterID == list.ClusterID && entry.ClusterID != "" {
+			entry.Series, entry.ClusterID = series, list.ClusterID
+		} else if !isRecorded {
+			continue
 		}
+		switch isDeleted := entry.Series == (Series{}); {
+		case task.listErr != nil:
+		case isDeleted && len(task.runs) == 0:
+			continue
+		case isDeleted:
+			entry.BackupIDs = task.IDs
+		default:
+			// A loss stays on record until the task has a later backup.
+			entry.BackupIDs = slices.Sorted(slices.Values(slices.Concat(task.IDs, task.LostIDs)))
+		}
+		next.Tasks[task.Task] = entry
 	}
 	return writeDocument(ctx, store, inventoryKey, next)
 }
