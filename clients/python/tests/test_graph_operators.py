@@ -159,3 +159,36 @@ def test_layer_with_two_names_is_exported_and_left_unchanged():
     assert layer.weight is weight
     loss = run_graph(acfl.Graph(content), Mode.LOSS, module, batch)["loss_sum"]
     assert loss == pytest.approx(module(batch).square().sum().item(), rel=1e-5)
+
+
+def compute_gelu_losses(module, batch):
+    return (
+        functional.gelu(module(batch)) + functional.gelu(module(batch), approximate="tanh")
+    ).sum(2)
+
+
+def compute_transposed_losses(module, batch):
+    channels = module(batch).transpose(1, 2)
+    normalized = functional.batch_norm(channels, torch.zeros(128), torch.ones(128)).transpose(1, 2)
+    return module(normalized).square().sum(2)
+
+
+@pytest.mark.parametrize("loss_function", [compute_gelu_losses, compute_transposed_losses])
+def test_check_of_the_operators_accepts_models_of_realistic_size(loss_function):
+    torch.manual_seed(0)
+    module, batch = nn.Linear(128, 128), torch.randn(32, 64, 128)
+    content = export_graph(module, loss_function, batch)
+    loss = run_graph(acfl.Graph(content), Mode.LOSS, module, batch)["loss_sum"]
+    assert loss == pytest.approx(loss_function(module, batch).sum().item(), rel=1e-4)
+
+
+def test_check_of_the_operators_accepts_a_constant_result():
+    module, batch = nn.Linear(512, 100), torch.randn(16, 512)
+    content = export_graph(
+        module,
+        lambda module, batch: module(batch).logsumexp(1),
+        batch,
+        lambda module, batch: {"top": module(batch).amax(1)},
+    )
+    loss = run_graph(acfl.Graph(content), Mode.LOSS, module, batch)["loss_sum"]
+    assert loss == pytest.approx(module(batch).logsumexp(1).sum().item(), rel=1e-4)

@@ -78,6 +78,11 @@ class _CallRecorder(torch.fx.Interpreter):
             self.unbounded_nodes.add(node)
         return result
 
+    def call_function(self, target: Any, args: Any, kwargs: Any) -> Any:
+        # A real result can have other strides than the traced one, which a view would refuse.
+        is_view = target in (aten.view.default, aten._unsafe_view.default)
+        return super().call_function(aten.reshape.default if is_view else target, args, kwargs)
+
     def _is_unbounded(self, node: torch.fx.Node, result: Any) -> bool:
         sources = [self.env[item] for item in node.all_input_nodes if item in self.unbounded_nodes]
         if not isinstance(result, torch.Tensor) or result.is_floating_point():
@@ -141,14 +146,18 @@ def check_operators(functions: Sequence[Callable[[Tensors], Tensors]], inputs: T
     options = onnxruntime.SessionOptions()
     # Many draws are invalid on purpose, and the runtime would log each one.
     options.intra_op_num_threads, options.log_severity_level = 1, 4
+    # A result that ignores the values of its arguments, as full_like's does, becomes a constant.
+    constant_names = {item.name for item in model.graph.outputs if item.producer() is None}
     for name, call in calls.items():
+        if name in constant_names:
+            continue
         content = extractor.extract_model(list(examples[name]), [name]).SerializeToString()
         session = onnxruntime.InferenceSession(content, options, ["CPUExecutionProvider"])
         for tensors in _draw_arguments(call.get_examples()):
             arrays = {key: item.numpy() for key, item in zip(examples[name], tensors, strict=True)}
             expected = _call_or_none(lambda: call.compute_result(tensors).numpy())  # noqa: B023
             actual = _call_or_none(lambda: session.run(None, arrays)[0])  # noqa: B023
-            if difference := _describe_difference(call, actual, expected):
+            if difference := _describe_difference(call, tensors, actual, expected):
                 raise ValueError(
                     f"the operator {call.operator} cannot be exported to ONNX: {difference} for "
                     f"arguments of {[str(item.dtype) for item in tensors]} with magnitudes up to "
@@ -195,7 +204,9 @@ def _draw_tensor(
     return torch.randint(low, high, example.shape, generator=generator).to(example.dtype)
 
 
-def _describe_difference(call: _Call, actual: Any, expected: Any) -> str | None:
+def _describe_difference(
+    call: _Call, tensors: Sequence[torch.Tensor], actual: Any, expected: Any
+) -> str | None:
     if actual is None or expected is None:
         if actual is expected:
             return None
@@ -208,7 +219,10 @@ def _describe_difference(call: _Call, actual: Any, expected: Any) -> str | None:
             magnitude = magnitude.max(initial=0)
         with np.errstate(invalid="ignore", over="ignore"):
             error = np.abs(actual - expected)
-        is_close = error <= _RELATIVE_TOLERANCE * magnitude + _ABSOLUTE_TOLERANCE
+        # The incoming gradient multiplies the error of a derivative, also near its zeros.
+        is_derivative = "backward" in call.operator.name() and call.drawn_indices[0] == 0
+        scale = np.maximum(np.abs(tensors[0].numpy()), 1) if is_derivative else 1
+        is_close = error <= _RELATIVE_TOLERANCE * magnitude + _ABSOLUTE_TOLERANCE * scale
         is_equal = np.where(is_finite, is_close, ~np.isfinite(actual))
     if np.all(is_equal):
         return None
