@@ -23,3 +23,8 @@ The last row also lets a converged group follow a drift sooner.
 With the new weights, one history of `TestRandomHistoriesKeepEveryGuarantee` had a release with 0.44 of its squared norm from one client. Its model had diverged to values of 400, and its step was 1e-4 long.
 The rounding to 12 bits removed that step from every used row, and left the rarely used ones, whose offsets are small. Dropping such a step was tried first, at the wrong place: the dominance limit emulates only float32.
 A candidate whose whole change is below one rounding step is now stored exactly.
+
+## The dialect sometimes got no group
+
+The script's set-up failed in 2 of 8 runs, and in about 1 of 8 before. Ten clients that repeat their signatures change a sample of 200 too little for a search, which was then due only after 160 epochs.
+After half a day, `min_group_clients` arrivals now make a search of the latest members due. Test: `TestSmallCommunityBesideIdleClientsIsSplitWithinADayOfFewEpochs`.

@@ -43,8 +43,9 @@ type groupSample struct {
 	changedAt, refreshedAt int
 	// splitNeighborRevisions has the revision of each group against which the last proposed split has a boundary, until the group's own changes.
 	splitNeighborRevisions map[uint64]uint64
-	// screenedCount is the arrivalCount when the latest members were last searched.
+	// screenedCount is the arrivalCount when the latest members were last searched, at screenedAt.
 	screenedCount int
+	screenedAt    float64
 	// searchYield is the running mean of the splits and pending splits that a search adds.
 	searchYield float64
 	// feature is from the last full search that was conclusive about features.

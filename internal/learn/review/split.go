@@ -22,7 +22,7 @@ func (r *round) searchGroup(group *grouping.Seed) {
 		return
 	}
 	sample := r.getSample(group.ID)
-	sample.screenedCount = sample.arrivalCount
+	sample.screenedCount, sample.screenedAt = sample.arrivalCount, r.now
 	// A dialect that reports while its parent does not would take days to make a full search due.
 	if r.measureFullSearchUrgency(group) < 1 && len(r.searchSample(sample, quickTestClients)) == 0 {
 		return

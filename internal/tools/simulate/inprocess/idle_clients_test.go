@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -54,4 +55,15 @@ func TestGroupSizesCountDistinctClients(t *testing.T) {
 	f.runRounds(9, 24, paced, dialect)
 	require.True(t, len(f.backend.state.Groups) == 2, "the absent community has not been retired")
 	requireSizes("after a retirement", map[*fleetCommunity]float64{paced: 60, dialect: 15})
+}
+
+func TestSmallCommunityBesideIdleClientsIsSplitWithinADayOfFewEpochs(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.editConfig(func(config *grouping.Config) { config.SpareSeeds = 0 })
+	idle, active := f.addCommunity(f.drawPoint(nil, 1), 200, 0), f.addCommunity(f.drawPoint(nil, 1), 10, 0)
+	f.trainUntilGrouped(idle)
+	f.runRounds(1, 3, idle)
+	f.runRounds(8, 3, active)
+	require.True(t, f.findGroup(active) != f.findGroup(idle), "the community has no group")
 }
