@@ -8,15 +8,16 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/internal/cluster/transport"
+	"github.com/acfl/acfl/internal/epoch/epochpb"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/storetest"
 )
 
-// The same queue of large replies is in front of the echoes on a fast link and on a slow one.
-func TestProbeTellsABusyLinkFromASlowOne(t *testing.T) {
-	for bytesPerSecond, isSlow := range map[int]bool{1 << 20: false, 8 << 10: true} {
+// An epoch's transfers saturate a slow link, which then carries many bytes too. The same calls build no queue on a fast one.
+func TestProbeFindsASaturatedSlowLink(t *testing.T) {
+	for bytesPerSecond, isSlow := range map[int]bool{1 << 20: true, 100 << 20: false} {
 		synctest.Test(t, func(t *testing.T) {
-			download, reply := transport.Method{Name: "download", Bulk: true}, make([]byte, bytesPerSecond/16)
+			download, reply := transport.Method{Name: "download", Bulk: true}, make([]byte, 64<<10)
 			c := storetest.StartCluster(t, 2, func(node *storetest.Node[*transport.Transport]) (*transport.Transport, error) {
 				node.Transport.Handle(methodEcho, handleEcho)
 				node.Transport.Handle(download, func(context.Context, uint64, []byte) ([]byte, error) { return reply, nil })
@@ -32,11 +33,13 @@ func TestProbeTellsABusyLinkFromASlowOne(t *testing.T) {
 				downloads.Go(func() {
 					for ctx.Err() == nil {
 						_, _ = runner.Transport.Call(ctx, 2, download, nil)
+						time.Sleep(time.Second)
 					}
 				})
 			}
 			time.Sleep(5 * time.Second)
-			byteCount := runner.measureLink(ctx, 2, make([]byte, minProbeBytes))
+			request := &epochpb.ProbeLinksRequest{Nodes: []uint64{2}, MaxBytes: minProbeBytes}
+			byteCount := require.Value(runner.handleProbeLinks(ctx, 1, request)).EchoedBytes[2]
 			require.True(t, byteCount < minProbeBytes/degradedLinkDivisor == isSlow,
 				"a probe counts %d of %d bytes on a busy link of %d bytes a second", byteCount, minProbeBytes, bytesPerSecond)
 		})
