@@ -114,6 +114,22 @@ func TestChartContainersFormAClusterThatIsBackedUpAndSurvivesALostVolume(t *test
 }
 
 // A ResourceQuota refuses a pod unless each of its containers has every request and limit that the quota counts.
+func TestJobRequestNeverExceedsItsLimit(t *testing.T) {
+	for values, name := range map[string]string{
+		"jobResources.limits.cpu=500m": "cpu", "jobResources.limits.memory=256Mi": "memory", "jobResources.requests.memory=4Gi": "memory",
+	} {
+		jobCount := 0
+		for _, o := range renderChart(t, "backup.destination=s3://b,backup.environmentSecret=s3,"+values) {
+			if o.Kind == "CronJob" || o.Kind == "Pod" {
+				resources := o.getPod().Containers[0].Resources
+				jobCount++
+				require.True(t, resources.Requests[name] == resources.Limits[name], "with %s, %s has %v", values, o.Metadata.Name, resources)
+			}
+		}
+		require.True(t, jobCount == 2, "with %s, the chart has %d jobs, expected 2", values, jobCount)
+	}
+}
+
 func TestEveryContainerHasRequestsAndLimits(t *testing.T) {
 	const bucket = "backup.destination=s3://b,backup.environmentSecret=s3"
 	for values, limitCount := range map[string]int{

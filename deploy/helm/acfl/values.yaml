@@ -15,6 +15,7 @@ resources:
   requests: {cpu: "4", memory: 8Gi}
   limits: {memory: 8Gi}
 # Those of the backup and of "helm test", in place of requests of 1 CPU and 512Mi and a memory limit of 2Gi.
+# A limit is also the default of its request, and a memory request that of its limit.
 # A ResourceQuota on limits.cpu needs that limit both here and in resources.
 jobResources: {}
 storage:

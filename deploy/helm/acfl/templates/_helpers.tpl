@@ -24,8 +24,11 @@ securityContext:
 
 {{/* The defaults are here, since "helm upgrade --reuse-values" ignores those of values.yaml. */}}
 {{- define "acfl.jobResources" -}}
-{{- $defaults := dict "requests" (dict "cpu" "1" "memory" "512Mi") "limits" (dict "memory" "2Gi") }}
-{{- toJson (mergeOverwrite $defaults (.Values.jobResources | default dict)) }}
+{{- $given := .Values.jobResources | default dict }}
+{{- $limits := $given.limits | default dict }}
+{{- $requests := dict "cpu" ($limits.cpu | default "1") "memory" ($limits.memory | default "512Mi") }}
+{{- $defaults := dict "requests" $requests "limits" (dict "memory" (($given.requests | default dict).memory | default "2Gi")) }}
+{{- toJson (mergeOverwrite $defaults $given) }}
 {{- end }}
 
 {{- define "acfl.containerSecurityContext" -}}
