@@ -151,15 +151,16 @@ func (f *backupFlags) writeBackups(call operatorCall) (result backupResult, _ er
 	}
 	f.repeatWithFreedSpace(call, outcomes, series)
 	var failures []error
+	isCompleteByName := map[string]bool{}
 	for index, outcome := range outcomes {
-		if outcome.err != nil {
+		if isCompleteByName[names[index]] = outcome.ID != ""; outcome.err != nil {
 			failures = append(failures, fmt.Errorf("task %s: %w", names[index], outcome.err))
 		}
 		if outcome.Task = names[index]; outcome.ID != "" || len(outcome.DeletedIDs) > 0 {
 			result.Backups = append(result.Backups, outcome.keptBackup)
 		}
 	}
-	if err := repository.WriteInventory(call.ctx, store, names, call.admin.ListTasks); err != nil {
+	if err := repository.WriteInventory(call.ctx, store, isCompleteByName, call.admin.ListTasks); err != nil {
 		failures = append(failures, fmt.Errorf("record the list of tasks: %w", err))
 	}
 	if len(failures) > 0 && len(result.Backups) > 0 {
@@ -222,7 +223,7 @@ func (f *backupFlags) addBackup(call operatorCall, outcome *backupOutcome) {
 		}
 		var deletedIDs []string
 		if f.keepCount > 0 {
-			deletedIDs, err = outcome.repository.Prune(call.ctx, result.Series, f.keepCount)
+			deletedIDs, err = outcome.repository.Prune(call.ctx, result.Series, f.keepCount, result.ContinuedSeries...)
 		}
 		outcome.keptBackup = keptBackup{result, append(outcome.DeletedIDs, deletedIDs...)}
 		if err = errors.Join(err, recordVerifiedBackup(call.ctx, admin, result.Time)); err != nil {

@@ -227,8 +227,12 @@ func TestKeepDeletesTheBackupsThatReplacedARecreatedTask(t *testing.T) {
 	first.requireOutput("Verified", "backup", "--to", destination)
 	second.createTask()
 	second.requireOutput("restored", "restore", "--from", destination, "--replace", "--yes")
-	result := queryCluster[backupResult](second, "backup", "--to", destination, "--keep", 1)
-	require.True(xfail.Mark(t), len(result.Backups[0].DeletedIDs) == 1, "the backup of the lost cluster stays")
+	second.requireOutput("Verified", "backup", "--to", destination, "--keep", 2)
+	requireBackupCount(t, destination, 2)
+	// A replacement by its own backup keeps the task's series.
+	second.requireOutput("restored", "restore", "--from", destination, "--replace", "--yes")
+	second.requireOutput("Deleted", "backup", "--to", destination, "--keep", 1)
+	requireBackupCount(t, destination, 1)
 }
 
 func TestPruningKeepsLinksAndForeignFiles(t *testing.T) {

@@ -7,10 +7,11 @@
 | `inventory_forgets_lost_backups.py` | Each command rewrote every entry from what it found | An entry keeps its lost IDs until the task has a later backup | `TestLossStaysOnRecordUntilItsTaskHasALaterBackup` |
 | `new_cluster_declares_live_tasks_deleted.py` | A task without a recorded cluster belonged to whichever cluster wrote next | Only the recorded cluster can declare a deletion | `TestNewClusterDeclaresNoUnrecordedTaskDeleted` |
 | `replace_drops_later_block.py` | `restore --replace` took no block of a client with any earlier unblock | It takes a block that is later than that, in format 6 | `TestBackupAddsOnlyABlockThatFollowsTheLastUnblock` |
+| `replaced_task_keeps_erased_backups.py` | A task that was created again and replaced had another series than the lost cluster's backups, so `--keep` never deleted them | A task records the series of the backups that replace it | `TestKeepDeletesTheBackupsThatReplacedARecreatedTask` |
+| `chart_job_request_exceeds_limit.py` | `jobResources` was merged with defaults that could contradict it | A resource with only a request or a limit gets that value for both defaults | `TestJobRequestNeverExceedsItsLimit` |
+
+**Failed attempt.** I first ended a loss once a higher ID existed. Its test failed in one of four runs, since a backup in the same second as the lost one can get a lower ID. The command now names the tasks that it has backed up.
 
 **Cost.** `restore --all-tasks` again restores a task that was deleted under 0.4.0. Omitting a live task is the worse error.
 
-**Open.** Both need a new record in the ledger, and neither loses data.
-
-- `task_deleted_after_restore_returns.py`: a cluster does not remember a task that it restored and deleted before its first backup (`TestTaskDeletedBeforeFirstBackupOfRestoredClusterStaysDeleted`).
-- `replaced_task_keeps_erased_backups.py`: a task does not remember the series of the backup that replaced it, so `--keep` never deletes that series (`TestKeepDeletesTheBackupsThatReplacedARecreatedTask`).
+**Open.** `task_deleted_after_restore_returns.py`: a cluster does not remember a task that it restored and deleted before its first backup, so a later restore recreates it (`TestTaskDeletedBeforeFirstBackupOfRestoredClusterStaysDeleted`). That needs a record of deleted tasks in the ledger.

@@ -107,6 +107,9 @@ func (l *Ledger) replaceTask(store kv.Store, replace *ledgerpb.ReplaceTask) erro
 		control.Sealed, control.SealRequest, control.PendingOperations, control.DeferredOperations = nil, nil, nil, nil
 		control.FirstHeldEpoch, control.MinValidatedVersion = 0, catalog.Version
 		control.Task.ReplacedVersion, control.Task.RemovedRanges = catalog.Version, ranges
+		if previous.HasFormat6() {
+			control.Task.ContinuedSeries = replace.ContinuedSeries
+		}
 		settleReplacementStamp(control)
 		// A backup that awaits its catalog would lack the dropped updates. Its node starts again.
 		control.Retentions = slices.DeleteFunc(control.Retentions, func(retention *ledgerpb.Retention) bool {

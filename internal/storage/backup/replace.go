@@ -144,6 +144,9 @@ func (r *replacement) startCommand(control *ledgerpb.Control, now time.Time) (_ 
 	}
 	command := &ledgerpb.ReplaceTask{Generation: control.Generation, RetentionId: r.Retention.ID, BackupVersion: backup.Catalog.Version}
 	command.FirstOmittedEpochs = backup.FirstOmittedEpochs
+	if r.Ledger.GetView().HasFormat6() {
+		command.ContinuedSeries = listContinuedSeries(control.Task, backup.Task)
+	}
 	// A client numbers its updates separately for each task ID.
 	if command.Clients = r.mergedBlocks; backup.Task.Id == control.Task.Id {
 		if command.Clients = r.mergedClients; !r.isAhead {
@@ -162,6 +165,19 @@ func (r *replacement) startCommand(control *ledgerpb.Control, now time.Time) (_ 
 		command.SpentMilliseconds = backup.Catalog.TaskTimeMilliseconds + backup.Task.Windows.OffsetMilliseconds
 	}
 	return command, err
+}
+
+// listContinuedSeries returns the ContinuedSeries of live after a backup of restored has replaced it.
+func listContinuedSeries(live, restored *ledgerpb.Task) []*ledgerpb.BackupSeries {
+	const maxCount = 16
+	all := slices.Clone(live.ContinuedSeries)
+	for _, added := range append(slices.Clip(restored.ContinuedSeries), &ledgerpb.BackupSeries{TaskId: restored.Id, OriginId: restored.OriginId}) {
+		isKnown := slices.ContainsFunc(all, func(other *ledgerpb.BackupSeries) bool { return proto.Equal(other, added) })
+		if !isKnown && (added.TaskId != live.Id || added.OriginId != live.OriginId) {
+			all = append(all, added)
+		}
+	}
+	return all[max(0, len(all)-maxCount):]
 }
 
 // repeatErasures erases each client whose last erasure in the live task is not in the backup.

@@ -70,7 +70,7 @@ func (x ChangeClient_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeClient_Action.Descriptor instead.
 func (ChangeClient_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // Command is the body of a Raft entry. Applying a command a second time changes nothing.
@@ -1028,9 +1028,11 @@ type ReplaceTask struct {
 	// Those of the backup.
 	FirstOmittedEpochs map[uint64]uint64 `protobuf:"bytes,13,rep,name=first_omitted_epochs,json=firstOmittedEpochs,proto3" json:"first_omitted_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// From format 6 on, one for each group. The ledger stores it as a release.
-	Samples       []*GroupSample `protobuf:"bytes,240,rep,name=samples,proto3" json:"samples,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Samples []*GroupSample `protobuf:"bytes,240,rep,name=samples,proto3" json:"samples,omitempty"`
+	// From format 6 on, the next Task.continued_series.
+	ContinuedSeries []*BackupSeries `protobuf:"bytes,241,rep,name=continued_series,json=continuedSeries,proto3" json:"continued_series,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplaceTask) Reset() {
@@ -1154,6 +1156,13 @@ func (x *ReplaceTask) GetSamples() []*GroupSample {
 	return nil
 }
 
+func (x *ReplaceTask) GetContinuedSeries() []*BackupSeries {
+	if x != nil {
+		return x.ContinuedSeries
+	}
+	return nil
+}
+
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1180,9 +1189,11 @@ type Task struct {
 	// The accepted updates that replacements have removed or a restored backup has omitted, in increasing order.
 	RemovedRanges []*IndexRange `protobuf:"bytes,131,rep,name=removed_ranges,json=removedRanges,proto3" json:"removed_ranges,omitempty"`
 	// Random, and kept by a restore. It is empty if the task was created before format 6.
-	OriginId      string `protobuf:"bytes,240,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OriginId string `protobuf:"bytes,240,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	// The last other tasks whose backups have replaced this one, oldest first. Its backups continue theirs.
+	ContinuedSeries []*BackupSeries `protobuf:"bytes,241,rep,name=continued_series,json=continuedSeries,proto3" json:"continued_series,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1313,6 +1324,66 @@ func (x *Task) GetOriginId() string {
 	return ""
 }
 
+func (x *Task) GetContinuedSeries() []*BackupSeries {
+	if x != nil {
+		return x.ContinuedSeries
+	}
+	return nil
+}
+
+// BackupSeries has the id and the origin_id of a Task.
+type BackupSeries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TaskId        string                 `protobuf:"bytes,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	OriginId      string                 `protobuf:"bytes,2,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupSeries) Reset() {
+	*x = BackupSeries{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupSeries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupSeries) ProtoMessage() {}
+
+func (x *BackupSeries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupSeries.ProtoReflect.Descriptor instead.
+func (*BackupSeries) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BackupSeries) GetTaskId() string {
+	if x != nil {
+		return x.TaskId
+	}
+	return ""
+}
+
+func (x *BackupSeries) GetOriginId() string {
+	if x != nil {
+		return x.OriginId
+	}
+	return ""
+}
+
 // IndexRange has the updates whose position in the order of publication is above after, up to and including last.
 type IndexRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1324,7 +1395,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1407,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1420,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexRange) GetAfter() uint64 {
@@ -1379,7 +1450,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1462,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1475,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Restore) GetBackupVersion() uint64 {
@@ -1444,7 +1515,7 @@ type Windows struct {
 
 func (x *Windows) Reset() {
 	*x = Windows{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1527,7 @@ func (x *Windows) String() string {
 func (*Windows) ProtoMessage() {}
 
 func (x *Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1540,7 @@ func (x *Windows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Windows.ProtoReflect.Descriptor instead.
 func (*Windows) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Windows) GetDurationMilliseconds() uint64 {
@@ -1516,7 +1587,7 @@ type AcceptBatch struct {
 
 func (x *AcceptBatch) Reset() {
 	*x = AcceptBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1599,7 @@ func (x *AcceptBatch) String() string {
 func (*AcceptBatch) ProtoMessage() {}
 
 func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1612,7 @@ func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptBatch.ProtoReflect.Descriptor instead.
 func (*AcceptBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcceptBatch) GetAccepts() []*Accept {
@@ -1574,7 +1645,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1657,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1670,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Accept) GetUpdate() *Update {
@@ -1670,7 +1741,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1753,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1766,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Observation) GetClient() *Client {
@@ -1756,7 +1827,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1839,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1852,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Update) GetClient() []byte {
@@ -1951,7 +2022,7 @@ type UpdateBatch struct {
 
 func (x *UpdateBatch) Reset() {
 	*x = UpdateBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2034,7 @@ func (x *UpdateBatch) String() string {
 func (*UpdateBatch) ProtoMessage() {}
 
 func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2047,7 @@ func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBatch.ProtoReflect.Descriptor instead.
 func (*UpdateBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UpdateBatch) GetEpoch() uint64 {
@@ -2020,7 +2091,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2103,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2116,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Report) GetClient() []byte {
@@ -2139,7 +2210,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2222,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2235,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -2239,7 +2310,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2322,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2335,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Publish) GetEpoch() uint64 {
@@ -2351,7 +2422,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2434,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2447,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tally) GetGroup() uint64 {
@@ -2425,7 +2496,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2508,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2521,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Operation) GetId() []byte {
@@ -2502,7 +2573,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2585,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2598,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outcome) GetOperationId() []byte {
@@ -2571,7 +2642,7 @@ type ChangeClient struct {
 
 func (x *ChangeClient) Reset() {
 	*x = ChangeClient{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2654,7 @@ func (x *ChangeClient) String() string {
 func (*ChangeClient) ProtoMessage() {}
 
 func (x *ChangeClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2667,7 @@ func (x *ChangeClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClient.ProtoReflect.Descriptor instead.
 func (*ChangeClient) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeClient) GetOperationId() []byte {
@@ -2640,7 +2711,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2723,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2736,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Import) GetNamespace() uint32 {
@@ -2721,7 +2792,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2804,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2817,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Retention) GetId() uint32 {
@@ -2832,7 +2903,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +2915,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +2928,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SealRequest) GetEpoch() uint64 {
@@ -2892,7 +2963,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +2975,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +2988,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Advance) GetId() []byte {
@@ -2944,7 +3015,7 @@ type RestartEpoch struct {
 
 func (x *RestartEpoch) Reset() {
 	*x = RestartEpoch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3027,7 @@ func (x *RestartEpoch) String() string {
 func (*RestartEpoch) ProtoMessage() {}
 
 func (x *RestartEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3040,7 @@ func (x *RestartEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartEpoch.ProtoReflect.Descriptor instead.
 func (*RestartEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RestartEpoch) GetStamp() uint64 {
@@ -2989,7 +3060,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3072,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3085,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -3063,7 +3134,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3146,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3159,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -3207,7 +3278,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3290,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3303,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Erasure) GetClient() []byte {
@@ -3286,7 +3357,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3369,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3382,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -3444,7 +3515,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3527,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3540,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Repair) GetLastEpoch() uint64 {
@@ -3497,7 +3568,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3580,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3593,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -3606,7 +3677,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3689,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3702,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -3724,7 +3795,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3807,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3820,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -3922,7 +3993,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +4005,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4018,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Base) GetEtag() string {
@@ -4001,7 +4072,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4084,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4097,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Entry) GetId() *EntryID {
@@ -4082,7 +4153,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4165,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4107,7 +4178,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EntryID) GetGroup() uint64 {
@@ -4141,7 +4212,7 @@ type FormerEntry struct {
 
 func (x *FormerEntry) Reset() {
 	*x = FormerEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4153,7 +4224,7 @@ func (x *FormerEntry) String() string {
 func (*FormerEntry) ProtoMessage() {}
 
 func (x *FormerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4166,7 +4237,7 @@ func (x *FormerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerEntry.ProtoReflect.Descriptor instead.
 func (*FormerEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FormerEntry) GetModel() []byte {
@@ -4193,7 +4264,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4276,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4289,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Withdrawal) GetAfter() *EntryID {
@@ -4249,7 +4320,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4261,7 +4332,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4274,7 +4345,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NamedVector) GetName() string {
@@ -4324,7 +4395,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4407,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4420,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -4427,7 +4498,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +4510,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +4523,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{46}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -4563,7 +4634,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4575,7 +4646,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4588,7 +4659,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{47}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -4754,7 +4825,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14first_omitted_epochs\x18\x83\x01 \x03(\v2/.acfl.ledger.CreateTask.FirstOmittedEpochsEntryR\x12firstOmittedEpochs\x1aE\n" +
 	"\x17FirstOmittedEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x83\x01\"\xe5\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x83\x01\"\xac\x06\n" +
 	"\vReplaceTask\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -4771,10 +4842,11 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12spent_milliseconds\x18\n" +
 	" \x01(\x04R\x11spentMilliseconds\x12b\n" +
 	"\x14first_omitted_epochs\x18\r \x03(\v20.acfl.ledger.ReplaceTask.FirstOmittedEpochsEntryR\x12firstOmittedEpochs\x123\n" +
-	"\asamples\x18\xf0\x01 \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\x1aE\n" +
+	"\asamples\x18\xf0\x01 \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\x12E\n" +
+	"\x10continued_series\x18\xf1\x01 \x03(\v2\x19.acfl.ledger.BackupSeriesR\x0fcontinuedSeries\x1aE\n" +
 	"\x17FirstOmittedEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\f\"\xc6\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\f\"\x8d\x05\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -4791,7 +4863,11 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x1bmax_personal_sample_version\x18d \x01(\x04R\x18maxPersonalSampleVersion\x12*\n" +
 	"\x10replaced_version\x18\x82\x01 \x01(\x04R\x0freplacedVersion\x12?\n" +
 	"\x0eremoved_ranges\x18\x83\x01 \x03(\v2\x17.acfl.ledger.IndexRangeR\rremovedRanges\x12\x1c\n" +
-	"\torigin_id\x18\xf0\x01 \x01(\tR\boriginId\"6\n" +
+	"\torigin_id\x18\xf0\x01 \x01(\tR\boriginId\x12E\n" +
+	"\x10continued_series\x18\xf1\x01 \x03(\v2\x19.acfl.ledger.BackupSeriesR\x0fcontinuedSeries\"D\n" +
+	"\fBackupSeries\x12\x17\n" +
+	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12\x1b\n" +
+	"\torigin_id\x18\x02 \x01(\tR\boriginId\"6\n" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
@@ -5131,7 +5207,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -5145,133 +5221,136 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*CreateTask)(nil),       // 9: acfl.ledger.CreateTask
 	(*ReplaceTask)(nil),      // 10: acfl.ledger.ReplaceTask
 	(*Task)(nil),             // 11: acfl.ledger.Task
-	(*IndexRange)(nil),       // 12: acfl.ledger.IndexRange
-	(*Restore)(nil),          // 13: acfl.ledger.Restore
-	(*Windows)(nil),          // 14: acfl.ledger.Windows
-	(*AcceptBatch)(nil),      // 15: acfl.ledger.AcceptBatch
-	(*Accept)(nil),           // 16: acfl.ledger.Accept
-	(*Observation)(nil),      // 17: acfl.ledger.Observation
-	(*Update)(nil),           // 18: acfl.ledger.Update
-	(*UpdateBatch)(nil),      // 19: acfl.ledger.UpdateBatch
-	(*Report)(nil),           // 20: acfl.ledger.Report
-	(*Seal)(nil),             // 21: acfl.ledger.Seal
-	(*Publish)(nil),          // 22: acfl.ledger.Publish
-	(*Tally)(nil),            // 23: acfl.ledger.Tally
-	(*Operation)(nil),        // 24: acfl.ledger.Operation
-	(*Outcome)(nil),          // 25: acfl.ledger.Outcome
-	(*ChangeClient)(nil),     // 26: acfl.ledger.ChangeClient
-	(*Import)(nil),           // 27: acfl.ledger.Import
-	(*Retention)(nil),        // 28: acfl.ledger.Retention
-	(*SealRequest)(nil),      // 29: acfl.ledger.SealRequest
-	(*Advance)(nil),          // 30: acfl.ledger.Advance
-	(*RestartEpoch)(nil),     // 31: acfl.ledger.RestartEpoch
-	(*ClientEntry)(nil),      // 32: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 33: acfl.ledger.Client
-	(*Erasure)(nil),          // 34: acfl.ledger.Erasure
-	(*Control)(nil),          // 35: acfl.ledger.Control
-	(*Repair)(nil),           // 36: acfl.ledger.Repair
-	(*Counters)(nil),         // 37: acfl.ledger.Counters
-	(*Catalog)(nil),          // 38: acfl.ledger.Catalog
-	(*Seed)(nil),             // 39: acfl.ledger.Seed
-	(*Base)(nil),             // 40: acfl.ledger.Base
-	(*Entry)(nil),            // 41: acfl.ledger.Entry
-	(*EntryID)(nil),          // 42: acfl.ledger.EntryID
-	(*FormerEntry)(nil),      // 43: acfl.ledger.FormerEntry
-	(*Withdrawal)(nil),       // 44: acfl.ledger.Withdrawal
-	(*NamedVector)(nil),      // 45: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 46: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 47: acfl.ledger.Event
-	(*GroupSample)(nil),      // 48: acfl.ledger.GroupSample
-	nil,                      // 49: acfl.ledger.CreateTask.FirstOmittedEpochsEntry
-	nil,                      // 50: acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
-	nil,                      // 51: acfl.ledger.Retention.FirstOmittedEpochsEntry
+	(*BackupSeries)(nil),     // 12: acfl.ledger.BackupSeries
+	(*IndexRange)(nil),       // 13: acfl.ledger.IndexRange
+	(*Restore)(nil),          // 14: acfl.ledger.Restore
+	(*Windows)(nil),          // 15: acfl.ledger.Windows
+	(*AcceptBatch)(nil),      // 16: acfl.ledger.AcceptBatch
+	(*Accept)(nil),           // 17: acfl.ledger.Accept
+	(*Observation)(nil),      // 18: acfl.ledger.Observation
+	(*Update)(nil),           // 19: acfl.ledger.Update
+	(*UpdateBatch)(nil),      // 20: acfl.ledger.UpdateBatch
+	(*Report)(nil),           // 21: acfl.ledger.Report
+	(*Seal)(nil),             // 22: acfl.ledger.Seal
+	(*Publish)(nil),          // 23: acfl.ledger.Publish
+	(*Tally)(nil),            // 24: acfl.ledger.Tally
+	(*Operation)(nil),        // 25: acfl.ledger.Operation
+	(*Outcome)(nil),          // 26: acfl.ledger.Outcome
+	(*ChangeClient)(nil),     // 27: acfl.ledger.ChangeClient
+	(*Import)(nil),           // 28: acfl.ledger.Import
+	(*Retention)(nil),        // 29: acfl.ledger.Retention
+	(*SealRequest)(nil),      // 30: acfl.ledger.SealRequest
+	(*Advance)(nil),          // 31: acfl.ledger.Advance
+	(*RestartEpoch)(nil),     // 32: acfl.ledger.RestartEpoch
+	(*ClientEntry)(nil),      // 33: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 34: acfl.ledger.Client
+	(*Erasure)(nil),          // 35: acfl.ledger.Erasure
+	(*Control)(nil),          // 36: acfl.ledger.Control
+	(*Repair)(nil),           // 37: acfl.ledger.Repair
+	(*Counters)(nil),         // 38: acfl.ledger.Counters
+	(*Catalog)(nil),          // 39: acfl.ledger.Catalog
+	(*Seed)(nil),             // 40: acfl.ledger.Seed
+	(*Base)(nil),             // 41: acfl.ledger.Base
+	(*Entry)(nil),            // 42: acfl.ledger.Entry
+	(*EntryID)(nil),          // 43: acfl.ledger.EntryID
+	(*FormerEntry)(nil),      // 44: acfl.ledger.FormerEntry
+	(*Withdrawal)(nil),       // 45: acfl.ledger.Withdrawal
+	(*NamedVector)(nil),      // 46: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 47: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 48: acfl.ledger.Event
+	(*GroupSample)(nil),      // 49: acfl.ledger.GroupSample
+	nil,                      // 50: acfl.ledger.CreateTask.FirstOmittedEpochsEntry
+	nil,                      // 51: acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
+	nil,                      // 52: acfl.ledger.Retention.FirstOmittedEpochsEntry
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	9,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
-	15, // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
-	21, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
-	22, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
-	24, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
-	26, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
-	27, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
-	20, // 7: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
+	16, // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
+	22, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
+	23, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
+	25, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
+	27, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
+	28, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
+	21, // 7: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
 	2,  // 8: acfl.ledger.Command.part:type_name -> acfl.ledger.Part
 	7,  // 9: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
 	8,  // 10: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
 	2,  // 11: acfl.ledger.Command.migration_part:type_name -> acfl.ledger.Part
-	29, // 12: acfl.ledger.Command.request_seal:type_name -> acfl.ledger.SealRequest
-	30, // 13: acfl.ledger.Command.submit_advance:type_name -> acfl.ledger.Advance
-	31, // 14: acfl.ledger.Command.restart_epoch:type_name -> acfl.ledger.RestartEpoch
-	28, // 15: acfl.ledger.Command.add_retention:type_name -> acfl.ledger.Retention
-	28, // 16: acfl.ledger.Command.delete_retention:type_name -> acfl.ledger.Retention
+	30, // 12: acfl.ledger.Command.request_seal:type_name -> acfl.ledger.SealRequest
+	31, // 13: acfl.ledger.Command.submit_advance:type_name -> acfl.ledger.Advance
+	32, // 14: acfl.ledger.Command.restart_epoch:type_name -> acfl.ledger.RestartEpoch
+	29, // 15: acfl.ledger.Command.add_retention:type_name -> acfl.ledger.Retention
+	29, // 16: acfl.ledger.Command.delete_retention:type_name -> acfl.ledger.Retention
 	10, // 17: acfl.ledger.Command.replace_task:type_name -> acfl.ledger.ReplaceTask
 	4,  // 18: acfl.ledger.Migration.tasks:type_name -> acfl.ledger.MigratedTask
-	35, // 19: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
-	38, // 20: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
+	36, // 19: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
+	39, // 20: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
 	7,  // 21: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
 	6,  // 22: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
 	11, // 23: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	38, // 24: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	37, // 25: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	47, // 26: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	49, // 27: acfl.ledger.CreateTask.first_omitted_epochs:type_name -> acfl.ledger.CreateTask.FirstOmittedEpochsEntry
-	38, // 28: acfl.ledger.ReplaceTask.catalog:type_name -> acfl.ledger.Catalog
-	47, // 29: acfl.ledger.ReplaceTask.event:type_name -> acfl.ledger.Event
-	32, // 30: acfl.ledger.ReplaceTask.clients:type_name -> acfl.ledger.ClientEntry
-	12, // 31: acfl.ledger.ReplaceTask.removed_ranges:type_name -> acfl.ledger.IndexRange
-	50, // 32: acfl.ledger.ReplaceTask.first_omitted_epochs:type_name -> acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
-	48, // 33: acfl.ledger.ReplaceTask.samples:type_name -> acfl.ledger.GroupSample
-	14, // 34: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	13, // 35: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
-	12, // 36: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
-	16, // 37: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	18, // 38: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	17, // 39: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	33, // 40: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	33, // 41: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
-	18, // 42: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	25, // 43: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
-	39, // 44: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	23, // 45: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	47, // 46: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	25, // 47: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	48, // 48: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 49: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	32, // 50: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	47, // 51: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	48, // 52: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	37, // 53: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
-	51, // 54: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
-	33, // 55: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	11, // 56: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	21, // 57: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	24, // 58: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	34, // 59: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	24, // 60: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	28, // 61: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
-	29, // 62: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
-	30, // 63: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
-	36, // 64: acfl.ledger.Control.pending_repair:type_name -> acfl.ledger.Repair
-	39, // 65: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	46, // 66: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	45, // 67: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	41, // 68: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
-	43, // 69: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
-	44, // 70: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
-	40, // 71: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
-	42, // 72: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
-	41, // 73: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
-	42, // 74: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
-	42, // 75: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
-	39, // 76: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	39, // 77: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	41, // 78: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
-	47, // 79: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	39, // 24: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	38, // 25: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	48, // 26: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	50, // 27: acfl.ledger.CreateTask.first_omitted_epochs:type_name -> acfl.ledger.CreateTask.FirstOmittedEpochsEntry
+	39, // 28: acfl.ledger.ReplaceTask.catalog:type_name -> acfl.ledger.Catalog
+	48, // 29: acfl.ledger.ReplaceTask.event:type_name -> acfl.ledger.Event
+	33, // 30: acfl.ledger.ReplaceTask.clients:type_name -> acfl.ledger.ClientEntry
+	13, // 31: acfl.ledger.ReplaceTask.removed_ranges:type_name -> acfl.ledger.IndexRange
+	51, // 32: acfl.ledger.ReplaceTask.first_omitted_epochs:type_name -> acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
+	49, // 33: acfl.ledger.ReplaceTask.samples:type_name -> acfl.ledger.GroupSample
+	12, // 34: acfl.ledger.ReplaceTask.continued_series:type_name -> acfl.ledger.BackupSeries
+	15, // 35: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	14, // 36: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	13, // 37: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
+	12, // 38: acfl.ledger.Task.continued_series:type_name -> acfl.ledger.BackupSeries
+	17, // 39: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	19, // 40: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	18, // 41: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	34, // 42: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	34, // 43: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
+	19, // 44: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	26, // 45: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
+	40, // 46: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	24, // 47: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	48, // 48: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	26, // 49: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	49, // 50: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 51: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	33, // 52: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	48, // 53: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	49, // 54: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	38, // 55: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
+	52, // 56: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
+	34, // 57: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	11, // 58: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	22, // 59: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	25, // 60: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	35, // 61: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	25, // 62: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	29, // 63: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
+	30, // 64: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
+	31, // 65: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
+	37, // 66: acfl.ledger.Control.pending_repair:type_name -> acfl.ledger.Repair
+	40, // 67: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	47, // 68: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	46, // 69: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	42, // 70: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
+	44, // 71: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
+	45, // 72: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
+	41, // 73: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
+	43, // 74: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
+	42, // 75: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
+	43, // 76: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
+	43, // 77: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
+	40, // 78: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	40, // 79: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	42, // 80: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
+	48, // 81: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -5302,16 +5381,16 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_UpgradeFormat)(nil),
 		(*Command_CompleteRepair)(nil),
 	}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -152,10 +152,12 @@ func getLast(ids []string) string {
 	return ids[len(ids)-1]
 }
 
-// WriteInventory records which tasks of the store are live, and that those in requestedNames should have a backup.
+// WriteInventory records which tasks of the store are live, and that those in isCompleteByName should have a backup.
+// A true value says that this command has completed one.
 // It calls listTasks after it has read the store, so a new task does not count as deleted.
 func WriteInventory(
-	ctx context.Context, store objectstore.Store, requestedNames []string, listTasks func(context.Context) (api.TaskList, error),
+	ctx context.Context, store objectstore.Store, isCompleteByName map[string]bool,
+	listTasks func(context.Context) (api.TaskList, error),
 ) error {
 	contents, err := ReadContents(ctx, store)
 	if err != nil {
@@ -171,7 +173,7 @@ func WriteInventory(
 	for _, live := range list.Tasks {
 		if hasModel(live) {
 			liveSeries[live.Name] = Series{live.TaskID, live.OriginID}
-			if slices.Contains(requestedNames, live.Name) {
+			if _, isRequested := isCompleteByName[live.Name]; isRequested {
 				next.Tasks[live.Name] = inventoryEntry{Series: liveSeries[live.Name], ClusterID: list.ClusterID}
 			}
 		}
@@ -189,7 +191,8 @@ func WriteInventory(
 		case task.listErr != nil:
 		case isDeleted && len(task.runs) == 0:
 			continue
-		case isDeleted:
+		// The ID of a new backup exceeds only those that exist, so it can be below a lost one.
+		case isDeleted || isCompleteByName[task.Task]:
 			entry.BackupIDs = task.IDs
 		default:
 			// A loss stays on record until the task has a later backup.

@@ -10,18 +10,18 @@ import (
 )
 
 // Prune deletes the runs that precede the last keepCount complete ones of series, except the backups of other series.
-// It then deletes every object without a pin.
-func (r Repository) Prune(ctx context.Context, series Series, keepCount int) (deletedIDs []string, _ error) {
-	return r.prune(ctx, series, keepCount, false)
+// The backups of continuedSeries count as those of series. It then deletes every object without a pin.
+func (r Repository) Prune(ctx context.Context, series Series, keepCount int, continuedSeries ...Series) (deletedIDs []string, _ error) {
+	return r.prune(ctx, append([]Series{series}, continuedSeries...), keepCount, false)
 }
 
 // FreeSpace is Prune after ErrNotStored. It also deletes every incomplete run, which fails if it is still writing.
 // No new backup is known to be intact, so a backup counts towards keepCount only once all its objects are verified.
 func (r Repository) FreeSpace(ctx context.Context, series Series, keepCount int) (deletedIDs []string, _ error) {
-	return r.prune(ctx, series, keepCount, true)
+	return r.prune(ctx, []Series{series}, keepCount, true)
 }
 
-func (r Repository) prune(ctx context.Context, series Series, keepCount int, isFull bool) (deletedIDs []string, _ error) {
+func (r Repository) prune(ctx context.Context, series []Series, keepCount int, isFull bool) (deletedIDs []string, _ error) {
 	if keepCount < 1 {
 		return nil, fmt.Errorf("keepCount is %d, expected at least 1", keepCount)
 	}
@@ -37,7 +37,7 @@ func (r Repository) prune(ctx context.Context, series Series, keepCount int, isF
 			case isUnusable(err):
 			case err != nil:
 				return nil, err
-			case m.Series != series:
+			case !slices.Contains(series, m.Series):
 				continue
 			case run.hasMarker:
 				backupIDs = append(backupIDs, run.id)

@@ -34,12 +34,15 @@ type Result struct {
 	WrittenByteCount int64 `json:"written_byte_count"`
 	// DamagedObjectCount counts what the run has found missing or changed in earlier runs. It does not depend on those.
 	DamagedObjectCount int64 `json:"damaged_object_count"`
+	// ContinuedSeries are those of other tasks whose backups have replaced this one.
+	ContinuedSeries []Series `json:"-"`
 }
 
 // writer carries out one run.
 type writer struct {
 	Repository
-	manifest manifest
+	manifest        manifest
+	continuedSeries []Series
 	// reusable has the objects that the marker pins, and intactBytes the sizes of those that were read and verified.
 	reusable    map[blob.Digest]objectName
 	intactBytes map[blob.Digest]int64
@@ -72,7 +75,7 @@ func (r Repository) WriteBackup(ctx context.Context, source Source) (Result, err
 	if _, err = w.Store.Get(ctx, w.getRunKey(w.manifest.ID+markerSuffix)); errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("run %s was pruned by a concurrent command", w.manifest.ID)
 	}
-	return Result{w.manifest.Summary, w.writtenByteCount.Load(), w.damagedObjectCount.Load()}, err
+	return Result{w.manifest.Summary, w.writtenByteCount.Load(), w.damagedObjectCount.Load(), w.continuedSeries}, err
 }
 
 // createID returns an ID above those of runs, whatever the clocks of their writers.
@@ -214,6 +217,9 @@ func (w *writer) splitRecords(input io.Reader, addObject func([]byte) objectName
 			m.Chunks, m.ByteCount, w.isListed[digest] = append(m.Chunks, w.reusable[digest]), m.ByteCount+byteCount, true
 		case *backuppb.Record_State:
 			m.Series = Series{kind.State.Task.GetId(), kind.State.Task.GetOriginId()}
+			for _, continued := range kind.State.Task.GetContinuedSeries() {
+				w.continuedSeries = append(w.continuedSeries, Series{continued.TaskId, continued.OriginId})
+			}
 			m.Version = kind.State.Catalog.GetVersion()
 			m.State = []objectName{addObject(protowire.AppendBytes(nil, encoded))}
 			return w.checkState(kind.State)
