@@ -206,6 +206,19 @@ func TestLossStaysOnRecordUntilItsTaskHasALaterBackup(t *testing.T) {
 	requireBackupCount(t, destination, 3+1+2)
 }
 
+func TestVerificationReportsLossOfEarlierBackup(t *testing.T) {
+	t.Parallel()
+	c, destination := startTestCluster(t, 1, nil), t.TempDir()
+	c.createTask()
+	id := queryCluster[backupResult](c, "backup", "--to", destination).Backups[0].ID
+	c.requireOutput("Verified", "backup", "--to", destination)
+	for _, suffix := range []string{".marker", ".manifest"} {
+		require.NoError(t, os.Remove(filepath.Join(destination, "default", "backups", id+suffix)))
+	}
+	_, err := executeCommand(t, "backups", destination, "--verify")
+	require.True(xfail.Mark(t), err != nil, "the verification passes without backup %s", id)
+}
+
 // No cluster records the names of its deleted tasks.
 func TestTaskDeletedBeforeFirstBackupOfRestoredClusterStaysDeleted(t *testing.T) {
 	t.Parallel()
