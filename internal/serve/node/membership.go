@@ -118,7 +118,14 @@ func (n *Node) prepareToReconfigure(ctx context.Context) error {
 	if err := n.runOnAllTasks(ctx, (*runningTask).ensurePayloadMargin); err != nil {
 		return err
 	}
-	return n.ensureBlobMargin(ctx)
+	if err := n.ensureBlobMargin(ctx); err != nil {
+		return err
+	}
+	// An outage that has ended during those waits has left later updates without a margin. While it lasts, no flush helps.
+	if slices.ContainsFunc(voters, func(voter uint64) bool { return !n.transport.IsReachable(voter) }) {
+		return nil
+	}
+	return n.runOnAllTasks(ctx, (*runningTask).ensurePayloadMargin)
 }
 
 // completeRemoval returns once no data depends on the disk of a former voter.
