@@ -33,3 +33,7 @@ of a node has no spare fragment, so one lost disk during the removal lost it. Th
 **What remains.** The Go client still gives up after 15 minutes without a reply. A node with an empty disk is `repairing` for a whole flush.
 
 **Tests.** `TestOperatorWaitsWhileEpochsArePublished`, `TestRestartedNodeWaitsOnlyForHeldUpdatesThatLackFragments` and `TestFlushFailsIfRestoreDropsItsUpdates` failed without the fix. `TestFlushEndsWithoutProgress` guards the timeout.
+
+**Updates of the wait itself.** The inventory covered only the updates from before the command. If a node was paused when it began, those that arrived during its flush lacked a spare fragment,
+and one wiped disk before the command returned lost 7 and 33 of them (the independent tester `backlog`, a model). The leader now takes a second inventory before the change, if all voters are reachable again, and flushes once more if that fails.
+An outage that outlasts the change still leaves such updates, so the removed voter counts as lost until the command succeeds. Test: `TestRemovalAlsoPublishesUpdatesOfAnOutageThatEndsDuringItsFlush`.
