@@ -23,7 +23,7 @@ A longer epoch is therefore a lower rate, and everything that prolongs an epoch 
 ## Method
 
 `scripts/measure_zone_loss.py` has 60 groups of 1.6 million parameters, 167 uploads a second and links of 300 Mbit/s. It kills a zone and confines two nodes for 200 s. Its constants are not scaled, so it neither compresses nor paces.
-Its eight nodes spend 61% of their links on downloads and fragments. Acknowledged equalled applied in every run below.
+Its eight nodes spend 53% of their links on downloads and fragments. Acknowledged equalled applied in every run below.
 
 ## Each change
 
@@ -46,7 +46,7 @@ Its eight nodes spend 61% of their links on downloads and fragments. Acknowledge
 3. **Bytes.** A full cache refused the newest payloads, so it kept those of small groups for minutes. An ingress then fetched the others up to twice, and forwarded them.
    But an owner has one fragment, so it rebuilds a payload for fewer bytes than forwarding takes. The cache now evicts the oldest, and the assignment says from which stamp each ingress has all.
    Sums and fetches fell from 0.23 to 0.12 MB for each upload. The fetches are also paced now, and limited for the store.
-4. With 375 offered, one long epoch had filled the disks, and stopped all uploads for 30 s. Afterwards the mean was the same, 279 against 282, and the p99 12 s instead of 52.
+4. With 375 offered, one long epoch had filled the disks, and stopped all uploads for 30 s. With changes 4 and 5 the mean was the same, 279 against 282, and the p99 12 s instead of 52.
 5. One node had been the last in 8 of 11 epochs. Afterwards none was in more than 4 of 13.
 6. The small groups reach their wait limit together. An epoch of only those made the next one twice as large.
 
@@ -85,14 +85,14 @@ The run of change 6, during the fault: 164 uploads a second, and 11 epochs.
 | What | Measured | Limit | Half done, 90%, last | Where the time went | Why the last were last |
 |---|---|---|---|---|---|
 | A check-in | p50 0.97 s, p99 7.0 | 0.02 s of transfers | | Not traced. Links 74% busy, processors 48% of their share | Retries after a refusal: 7,258 for 32,800 uploads |
-| An epoch | 16.3 s | 9.8 s (1) | | | |
+| An epoch | 16.3 s | 8.0 s (1) | | | |
 | 1. Workers sum and rebuild | 3.0 s | | 1.2, 2.0, 3.0 s | | The node with 0.3 cores, in 7 of 11 |
 | 2. Owners step | 12.9 s | | 8.1, 11.6, 12.9 s | Of a step's 8.2 s: sums 28%, the queue for memory 17%, reading models and computing 40%, writes 15% | That node in 4 of 11, and otherwise more work |
 | 3. The leader publishes | 0.4 s | | | | |
 
-1. An epoch sent 1.14 GB, and the phones left 117 MB/s of the eight links. In MB/s: fragments 106, models fetched 19, blobs written 17, rebuilds 10, sums 10, encodings 7.
+1. An epoch sent 1.14 GB, and the phones left 142 MB/s of the eight links. In MB/s: fragments 106, models fetched 19, blobs written 17, rebuilds 10, sums 10, encodings 7.
 
-**The epochs are now within twice their limit, which is their bytes.** So overlapping the phases can gain at most 40% here, and the prefetch gained nothing: the median owner finished 1.8 s earlier, and the sums 1.6 s later.
+**The epochs take twice their limit, which is their bytes.** So overlapping the phases could halve them only on completely full links, and the prefetch gained nothing: the median owner finished 1.8 s earlier, and the sums 1.6 s later.
 At full size the same limit is 2.9 s, so the gain may be larger there.
 
 ## Wrong guesses
