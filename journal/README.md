@@ -15,6 +15,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A slow disk](slow-disk.md). *Partly replaced* by one latency for [slow nodes](slow-nodes.md)
 - [Several tasks in one Raft group](tasks.md)
 - [One stored format, and an upgrade that stops the cluster](one-stored-format.md), and [the check of that upgrade](compatibility-0.4.0.md)
+- [Changing ledger rules in a rolling upgrade](rolling-format-upgrade.md)
 
 ## Storage and backups
 
@@ -29,6 +30,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A backup that delays no update](backup-without-backlog.md)
 - [Backups in a directory or a bucket](backup-destination.md)
 - [A restore over a live task](restore-over-live-task.md)
+- [What a destination knows about its tasks](backup-inventory.md)
 
 ## Epochs
 
@@ -71,6 +73,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [What each part of the method earns](grouping-ablations.md)
 - [Group names and history](group-history.md)
 - [Replacing the base model](base-model.md)
+- [A group's size counts its clients](group-sizes.md)
+- [Two proposed fixes that lost, and a check of missed dialects](experiments-that-lost.md)
 
 ## Training and serving
 
@@ -83,6 +87,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The release check](release-check.md)
 - [Which model a check-in returns](routing.md). *Replaced* by the next
 - [Served models are immutable entries](model-registry.md)
+- [A metric as a mean over clients](metric-periods.md)
 
 ## Privacy
 
