@@ -38,3 +38,11 @@ A stored group starts from its share of the support. A private task keeps the su
 **Cost.** About 5 bytes for each update in the ledger, and 10 if the client has moved or is new.
 
 **Tests.** `TestGroupSizesCountDistinctClients`, and the property above.
+
+## Two regressions
+
+The independent tester `dialects` (a model) found these.
+
+- The clients of a retired group were subtracted from its successor when they returned, although they had never been added. A group of 60 had the size 0 for 9 days.
+  The successor now keeps their count apart, and they use it up (`TestReturnOfARetiredCommunityLeavesItsSuccessorsSize`).
+- After an upgrade, a group of 120 had the size 31, where 0.4.0 showed 133. The first count ignored that release's correction for pacing, and now uses it (`TestStoredGroupWithoutACountBeginsWithItsShareOfTheSupport`).

@@ -26,3 +26,12 @@ A test now resets a centroid that is further from the mean of the group's latest
 If the others keep reporting, as during an app's rollout, the split is right when it is made. The parent was then retired once it was empty.
 Each sampled client now remembers the group that it last left. A group that has lost four fifths of its clients to a younger one takes that one over, with its centroid and its candidate.
 A new leader's sample lacks that history for the clients that have already moved, and the parent is then retired as before. Test: `TestCommunityThatDriftsOverDaysKeepsItsGroup`.
+
+## Two regressions
+
+The independent tester `dialects` (a model) found these.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A new community took over the group of a dialect that was idle for a day | Clients that had changed their signatures and come from another group counted as a drift of this one | Only a client that was in the group at the other side's last reports counts | `TestClientsThatJoinAnIdleGroupAreSplitOffAtOnce` |
+| After a group had reclaimed its clients, they got its model from before the drift until a trial passed, and throughout a pause | The merge kept the successor's head | The group also takes the younger one's head | `TestCommunityThatDriftsOverDaysKeepsItsGroup`, with a pause |

@@ -124,7 +124,9 @@ type State struct {
 	TrackedClients []*TrackedClient `protobuf:"bytes,48,rep,name=tracked_clients,json=trackedClients,proto3" json:"tracked_clients,omitempty"`
 	// Absent until a trial has ended since the group's clients last changed.
 	Progress *pacing.Progress `protobuf:"bytes,120,opt,name=progress,proto3" json:"progress,omitempty"`
-	Metrics  *metric.State    `protobuf:"bytes,123,opt,name=metrics,proto3" json:"metrics,omitempty"`
+	// Written only by release 0.4.0: the factor from the group's support to its size. 0 stands for 1. The first client count uses it.
+	WeightPerSupport float64       `protobuf:"fixed64,121,opt,name=weight_per_support,json=weightPerSupport,proto3" json:"weight_per_support,omitempty"`
+	Metrics          *metric.State `protobuf:"bytes,123,opt,name=metrics,proto3" json:"metrics,omitempty"`
 	// Absent in a private task.
 	Contributors *Contributors `protobuf:"bytes,140,opt,name=contributors,proto3" json:"contributors,omitempty"`
 	// The last groups that were folded into this one, also through others, while their head was another group's entry.
@@ -350,6 +352,13 @@ func (x *State) GetProgress() *pacing.Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *State) GetWeightPerSupport() float64 {
+	if x != nil {
+		return x.WeightPerSupport
+	}
+	return 0
 }
 
 func (x *State) GetMetrics() *metric.State {
@@ -1274,7 +1283,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\xb6\v\n" +
+	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\xde\v\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1308,11 +1317,12 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\x04gain\x181 \x01(\v2\x10.acfl.check.GainR\x04gain\x12B\n" +
 	"\x0ftracked_clients\x180 \x03(\v2\x19.acfl.check.TrackedClientR\x0etrackedClients\x121\n" +
 	"\bprogress\x18x \x01(\v2\x15.acfl.pacing.ProgressR\bprogress\x12,\n" +
+	"\x12weight_per_support\x18y \x01(\x01R\x10weightPerSupport\x12,\n" +
 	"\ametrics\x18{ \x01(\v2\x12.acfl.metric.StateR\ametrics\x12=\n" +
 	"\fcontributors\x18\x8c\x01 \x01(\v2\x18.acfl.check.ContributorsR\fcontributors\x12A\n" +
 	"\x0ffolded_children\x18\x84\x02 \x03(\v2\x17.acfl.check.FoldedChildR\x0efoldedChildrenB\x0e\n" +
 	"\f_reported_atB\x13\n" +
-	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100J\x04\by\x10zJ\x04\bz\x10{\"\x8a\x01\n" +
+	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100J\x04\bz\x10{\"\x8a\x01\n" +
 	"\vFoldedChild\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1f\n" +
 	"\ventry_group\x18\x02 \x01(\x04R\n" +

@@ -41,7 +41,7 @@ type Epoch struct {
 func (s *State) PlanEpoch(updates []grouping.Update, reports []check.Report, taskTime float64) *Epoch {
 	epoch := &Epoch{
 		previous: s, version: s.Version + 1, taskTime: taskTime, updates: updates,
-		plan:                s.Pool.BeginClientCounts(updates, s.ClientCount).PlanEpoch(updates, taskTime),
+		plan:                s.Pool.BeginClientCounts(updates, s.ClientCount, s.getSupportFactor).PlanEpoch(updates, taskTime),
 		MaxFormerEntryCount: s.Pool.GetConfig().MaxGroups,
 		traffic:             s.measureTraffic(), reports: map[uint64][]check.Report{},
 		getHierarchy:    sync.OnceValue(func() *grouping.Hierarchy { return s.Pool.NewHierarchy(s.ClientCount) }),

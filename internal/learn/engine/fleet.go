@@ -20,6 +20,11 @@ func (e *Epoch) recordMetrics(state *check.State, report check.Report) {
 	}
 }
 
+// getSupportFactor corrects the stored support of the live group id for pacing, which raises it.
+func (s *State) getSupportFactor(id uint64) float64 {
+	return max(s.Groups[id].Check.WeightPerSupport, 1)
+}
+
 // computeFleetShares estimates each group's share of the active clients.
 func (s *State) computeFleetShares() map[uint64]float64 {
 	shares, totalWeight := map[uint64]float64{}, 0.0

@@ -36,7 +36,7 @@ type Intent struct {
 	ByOperator bool
 	// HasDepartedClients is set for the retirement of a group whose clients are mostly absent. They do not count for the successor.
 	HasDepartedClients bool
-	// ReplacesSuccessor is set for the merge of a group that has all the clients of Successor. That takes its centroid and its candidate.
+	// ReplacesSuccessor is set for the merge of a group that has all the clients of Successor. That takes its centroid and its models.
 	ReplacesSuccessor bool
 
 	// The reviewer sets the remaining fields, for a split or a refit.
@@ -183,7 +183,9 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 		to.Support += from.Support
 	}
 	// The next update of each of these clients names the successor as its previous group.
-	if !intent.HasDepartedClients {
+	if to.DepartedClientCount += from.DepartedClientCount; intent.HasDepartedClients {
+		to.DepartedClientCount += from.getSize()
+	} else {
 		to.addClients(from.getSize())
 		to.InheritedClientCount += from.InheritedClientCount
 	}

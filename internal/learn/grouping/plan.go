@@ -180,7 +180,9 @@ func (p *Plan) recordActivity(seed *seedPlan) {
 	state := seed.next.state
 	decay := math.Exp2(-clampStatistic(p.now-state.FadedAt, 0) / p.config.SupportHalfLifeSeconds)
 	state.Support *= decay
-	state.scaleClientCount(math.Exp2(-clampStatistic(p.now-state.FadedAt, 0) / p.config.RetireAfterSeconds))
+	countDecay := math.Exp2(-clampStatistic(p.now-state.FadedAt, 0) / p.config.RetireAfterSeconds)
+	state.scaleClientCount(countDecay)
+	state.DepartedClientCount *= countDecay
 	state.FadedAt = p.now
 	p.recordLocales(seed, decay)
 	indexes := seed.served

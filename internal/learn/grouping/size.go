@@ -19,6 +19,11 @@ func ComputeGap(lastMilliseconds, nowMilliseconds uint64, isFirst bool) uint32 {
 	return uint32(min((max(nowMilliseconds, lastMilliseconds)-lastMilliseconds)/1000, math.MaxUint32))
 }
 
+// IsFirstInGroup reports whether the client is known to be new, or to have sent its previous update to another group.
+func (u *Update) IsFirstInGroup() bool {
+	return u.GapSeconds != nil && *u.GapSeconds == math.MaxUint32 || cmp.Or(u.PreviousGroup, u.Group) != u.Group
+}
+
 // GetSize returns the group's client count. While that is unknown it returns the support, which is about as large.
 func (s *Seed) GetSize() float64 { return s.state.getSize() }
 
@@ -43,17 +48,22 @@ func (p *Pool) EstimateClientCount(group *Seed, taskClientCount uint64) float64 
 	return float64(taskClientCount) * group.state.Support / max(totalSupport, minDivisor)
 }
 
-// BeginClientCounts returns the pool in which each unknown client count is its estimate, if updates have the gaps that continue it.
-func (p *Pool) BeginClientCounts(updates []Update, taskClientCount uint64) *Pool {
+// BeginClientCounts returns the pool in which each unknown client count is estimated, if updates have the gaps that continue it.
+// The estimate divides taskClientCount by the groups' supports, each times its result of getSupportFactor.
+func (p *Pool) BeginClientCounts(updates []Update, taskClientCount uint64, getSupportFactor func(group uint64) float64) *Pool {
 	isUnknown := func(seed *Seed) bool { return !seed.Spare && seed.state.ClientCount == nil }
 	if !slices.ContainsFunc(p.seeds, isUnknown) || !slices.ContainsFunc(updates, func(update Update) bool { return update.GapSeconds != nil }) {
 		return p
 	}
-	seeds := slices.Clone(p.seeds)
+	seeds, totalWeight := slices.Clone(p.seeds), 0.0
+	for _, group := range p.ListGroups() {
+		totalWeight += group.state.Support * getSupportFactor(group.ID)
+	}
 	for index, seed := range p.seeds {
 		if isUnknown(seed) {
+			share := seed.state.Support * getSupportFactor(seed.ID) / max(totalWeight, minDivisor)
 			seeds[index] = seed.Clone()
-			seeds[index].state.ClientCount = new(p.EstimateClientCount(seed, taskClientCount))
+			seeds[index].state.ClientCount = new(share * float64(taskClientCount))
 		}
 	}
 	return NewPool(p.config, seeds)
@@ -82,6 +92,12 @@ func (p *Plan) countClient(update *Update, group *SeedState) {
 	previous := p.seeds[cmp.Or(update.PreviousGroup, update.Group)]
 	if update.FormerGroup != 0 {
 		remainder, previous = 1, nil
+	}
+	// A client of a retired group has been absent for at least one half-life.
+	if previous != nil && remainder <= 0.5 {
+		departedCount := min(remainder, previous.next.state.DepartedClientCount)
+		previous.next.state.DepartedClientCount -= departedCount
+		remainder -= departedCount
 	}
 	// An inherited count has anticipated this client.
 	inheritedCount := 0.0

@@ -9,6 +9,8 @@ import (
 	"github.com/acfl/acfl/api"
 )
 
+func getSupportFactor(group uint64) float64 { return float64(group) }
+
 func TestSizesEqualTheFadedCountsOfTheClientsLastUpdates(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		pool, now := newTestPool([]float32{1, 0}, []float32{0, 1}, []float32{-1, 0}), 0.0
@@ -22,7 +24,7 @@ func TestSizesEqualTheFadedCountsOfTheClientsLastUpdates(t *testing.T) {
 				updates, lastGroups[client], lastTimes[client] = append(updates, update), update.Group, now
 			}
 			now += float64(rapid.IntRange(0, 1e6).Draw(t, "seconds"))
-			plan, seeds := pool.BeginClientCounts(updates, 0).PlanEpoch(updates, now), []*Seed{}
+			plan, seeds := pool.BeginClientCounts(updates, 0, getSupportFactor).PlanEpoch(updates, now), []*Seed{}
 			for _, seed := range pool.ListSeeds() {
 				seeds = append(seeds, plan.AdvanceSeed(seed.ID, nil))
 			}
@@ -52,6 +54,7 @@ func TestSizesEqualTheFadedCountsOfTheClientsLastUpdates(t *testing.T) {
 func TestStoredGroupWithoutACountBeginsWithItsShareOfTheSupport(t *testing.T) {
 	pool := newTestPool([]float32{1, 0}, []float32{0, 1})
 	pool.GetSeed(1).state.Support, pool.GetSeed(2).state.Support = 3, 1
-	checkClose(t, "the size without gaps", pool.BeginClientCounts([]Update{{}}, 100).GetSeed(1).GetSize(), 3)
-	checkClose(t, "the size with gaps", pool.BeginClientCounts([]Update{{GapSeconds: new(uint32)}}, 100).GetSeed(1).GetSize(), 75)
+	checkClose(t, "the size without gaps", pool.BeginClientCounts([]Update{{}}, 100, getSupportFactor).GetSeed(1).GetSize(), 3)
+	pool = pool.BeginClientCounts([]Update{{GapSeconds: new(uint32)}}, 100, getSupportFactor)
+	checkClose(t, "the size with gaps", pool.GetSeed(1).GetSize(), 60)
 }

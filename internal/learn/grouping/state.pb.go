@@ -50,6 +50,8 @@ type SeedState struct {
 	ClientCount *float64 `protobuf:"fixed64,220,opt,name=client_count,json=clientCount,proto3,oneof" json:"client_count,omitempty"`
 	// The part of client_count that the group has inherited, and whose clients have yet to send it an update.
 	InheritedClientCount float64 `protobuf:"fixed64,221,opt,name=inherited_client_count,json=inheritedClientCount,proto3" json:"inherited_client_count,omitempty"`
+	// The absent clients of groups that were retired into this one. They name it as their previous group, and are not in client_count.
+	DepartedClientCount float64 `protobuf:"fixed64,222,opt,name=departed_client_count,json=departedClientCount,proto3" json:"departed_client_count,omitempty"`
 	// The time of the last update.
 	ActiveAt float64 `protobuf:"fixed64,12,opt,name=active_at,json=activeAt,proto3" json:"active_at,omitempty"`
 	// The longest recent interval without an update, in seconds.
@@ -226,6 +228,13 @@ func (x *SeedState) GetClientCount() float64 {
 func (x *SeedState) GetInheritedClientCount() float64 {
 	if x != nil {
 		return x.InheritedClientCount
+	}
+	return 0
+}
+
+func (x *SeedState) GetDepartedClientCount() float64 {
+	if x != nil {
+		return x.DepartedClientCount
 	}
 	return 0
 }
@@ -1273,7 +1282,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xa9\x0e\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xde\x0e\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -1293,7 +1302,8 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\asupport\x18\v \x01(\x01R\asupport\x12\x19\n" +
 	"\bfaded_at\x18\x12 \x01(\x01R\afadedAt\x12'\n" +
 	"\fclient_count\x18\xdc\x01 \x01(\x01H\x00R\vclientCount\x88\x01\x01\x125\n" +
-	"\x16inherited_client_count\x18\xdd\x01 \x01(\x01R\x14inheritedClientCount\x12\x1b\n" +
+	"\x16inherited_client_count\x18\xdd\x01 \x01(\x01R\x14inheritedClientCount\x123\n" +
+	"\x15departed_client_count\x18\xde\x01 \x01(\x01R\x13departedClientCount\x12\x1b\n" +
 	"\tactive_at\x18\f \x01(\x01R\bactiveAt\x12\x1f\n" +
 	"\vlongest_gap\x18\r \x01(\x01R\n" +
 	"longestGap\x127\n" +

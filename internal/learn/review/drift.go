@@ -29,9 +29,12 @@ func findOutdatedSide(found candidate) *outdatedSide {
 	inside := found.listInside()
 	sides := [2][]*member{excludeMembers(found.cohort.members, inside), inside}
 	for index, members := range sides {
-		var changeTimes []float64
-		for _, m := range sides[1-index] {
-			changeTimes = append(changeTimes, m.changedAt)
+		// A client that has joined the group since this side's reports shows no drift of the group's community.
+		changeTimes, reportedAt := make([]float64, len(sides[1-index])), findLastReportTime(members)
+		for position, m := range sides[1-index] {
+			if m.joinedAt <= reportedAt+timeResolutionSeconds {
+				changeTimes[position] = m.changedAt
+			}
 		}
 		side := &outdatedSide{
 			isInside: index == 1, changedAt: grouping.ComputeMedian(changeTimes),
@@ -46,6 +49,19 @@ func findOutdatedSide(found candidate) *outdatedSide {
 		}
 	}
 	return nil
+}
+
+// findLastReportTime returns the time since which minSideClients of members have reported, or 0 if they are fewer.
+func findLastReportTime(members []*member) float64 {
+	if len(members) < minSideClients {
+		return 0
+	}
+	times := make([]float64, len(members))
+	for index, m := range members {
+		times[index] = m.signedAt
+	}
+	slices.Sort(times)
+	return times[len(times)-minSideClients]
 }
 
 // addReport counts the last report of m, which lies inside the partition's boundary or not.

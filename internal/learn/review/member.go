@@ -28,6 +28,8 @@ type member struct {
 	// signedAt is the time at which the client last computed the signature, and changedAt the time at which it
 	// first did. changedAt is 0 if the client has had no other signature.
 	signedAt, changedAt float64
+	// joinedAt is the time of the client's first report to its group, or 0 if that is unknown.
+	joinedAt float64
 	// logDistance is the logarithm of the squared distance from the winner when the member last competed,
 	// and meanLogDistance the mean of the group's clients with about the same exampleCount at that time.
 	logDistance, meanLogDistance float64

@@ -190,15 +190,18 @@ func (r *reservoir) addSample(sample *Sample, arrivedAt, seenAt float64) *member
 	m, isKnown := r.members[sample.Client]
 	signedAt := seenAt - float64(sample.StalenessSeconds)
 	if !isKnown || m.scale != scale || !slices.Equal(m.values, values) {
-		formerGroup := sample.PreviousGroup
+		formerGroup, joinedAt := sample.PreviousGroup, 0.0
+		if sample.IsFirstInGroup() {
+			joinedAt = signedAt
+		}
 		if isKnown {
-			if arrivedAt, formerGroup = m.arrivedAt, m.formerGroup; m.group != sample.Group {
+			if arrivedAt, formerGroup, joinedAt = m.arrivedAt, m.formerGroup, m.joinedAt; m.group != sample.Group {
 				r.groups[m.group].departureCount++
-				formerGroup = m.group
+				formerGroup, joinedAt = m.group, signedAt
 			}
 			r.removeMember(m)
 		}
-		m = &member{client: sample.Client, values: values, scale: scale, arrivedAt: arrivedAt, formerGroup: formerGroup}
+		m = &member{client: sample.Client, values: values, scale: scale, arrivedAt: arrivedAt, formerGroup: formerGroup, joinedAt: joinedAt}
 		// The sample may have evicted the earlier signature of a returning client.
 		if m.addRemainder(sample, r.buffer); isKnown || arrivedAt == 0 && sample.Balance != 0 {
 			m.changedAt = signedAt

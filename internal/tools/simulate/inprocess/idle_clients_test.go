@@ -67,3 +67,17 @@ func TestSmallCommunityBesideIdleClientsIsSplitWithinADayOfFewEpochs(t *testing.
 	f.runRounds(8, 3, active)
 	require.True(t, f.findGroup(active) != f.findGroup(idle), "the community has no group")
 }
+
+func TestReturnOfARetiredCommunityLeavesItsSuccessorsSize(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	staying, returning := f.addCommunity(f.drawPoint(nil, 1), 30, 0), f.addCommunity(f.drawPoint(nil, 1), 100, 0)
+	f.trainUntilGrouped(staying, returning)
+	f.runRounds(9, 24, staying)
+	require.True(t, len(f.backend.state.Groups) == 1, "the absent community has not been retired")
+	f.runRounds(3, 1, staying, returning)
+	for community, expected := range map[*fleetCommunity]float64{staying: 30, returning: 100} {
+		actual := f.backend.state.Pool.GetSeed(f.findGroup(community)).GetSize()
+		require.True(t, math.Abs(actual-expected) < 0.2*expected, "a group of %v clients has the size %.1f", expected, actual)
+	}
+}

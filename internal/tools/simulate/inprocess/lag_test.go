@@ -174,6 +174,9 @@ func TestCommunityThatDriftsOverDaysKeepsItsGroup(t *testing.T) {
 				}
 				community.devices = community.devices[8:]
 				moveOptima(make([]float32, fleetParameterCount), drifted)
+				if len(community.devices) == 0 { // The head that the community has must outlast the merge without a trial.
+					require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventPause}))
+				}
 				f.runRounds(4, 6, other, community, drifted)
 			}
 			checkpoints := f.backend.state.Groups[f.findGroup(drifted)].Checkpoints
@@ -228,4 +231,24 @@ func TestNewDialectThatReportsOnceBesideChangingSignaturesIsSplit(t *testing.T) 
 	}
 	f.flushEpoch(1)
 	require.True(t, f.findGroup(dialect) != f.findGroup(language), "the dialect has no group")
+}
+
+func TestClientsThatJoinAnIdleGroupAreSplitOffAtOnce(t *testing.T) {
+	t.Parallel()
+	f := newDecidingFleet(t)
+	language := f.addCommunity(f.drawPoint(nil, 1), 120, 120)
+	dialect := f.addCommunity(f.drawPoint(language.optimum, 0.5), 30, 30)
+	f.trainUntilGrouped(language, dialect)
+	f.runRounds(2, 2, language, dialect)
+	group, slang := f.findGroup(dialect), &fleetCommunity{optimum: f.drawPoint(dialect.optimum, 0.7)}
+	for range 4 {
+		for _, device := range language.devices[:10] {
+			device.community, slang.devices = slang, append(slang.devices, device)
+		}
+		language.devices = language.devices[10:]
+		moveOptima(f.drawPoint(nil, 0.01), slang)
+		f.runRounds(1, 1, language, slang)
+	}
+	require.True(t, f.findGroup(dialect) == group && f.findGroup(slang) != group,
+		"the dialect of group %d is in group %d, and the new community in %d", group, f.findGroup(dialect), f.findGroup(slang))
 }
