@@ -27,7 +27,7 @@ If the others keep reporting, as during an app's rollout, the split is right whe
 Each sampled client now remembers the group that it last left. A group that has lost four fifths of its clients to a younger one takes that one over, with its centroid and its candidate.
 A new leader's sample lacks that history for the clients that have already moved, and the parent is then retired as before. Test: `TestCommunityThatDriftsOverDaysKeepsItsGroup`.
 
-## Two regressions
+## Four regressions
 
 The independent tester `dialects` (a model) found these.
 
@@ -35,3 +35,5 @@ The independent tester `dialects` (a model) found these.
 |---|---|---|---|
 | A new community took over the group of a dialect that was idle for a day | Clients that had changed their signatures and come from another group counted as a drift of this one | Only a client that was in the group at the other side's last reports counts | `TestClientsThatJoinAnIdleGroupAreSplitOffAtOnce` |
 | After a group had reclaimed its clients, they got its model from before the drift until a trial passed, and throughout a pause | The merge kept the successor's head | The group also takes the younger one's head | `TestCommunityThatDriftsOverDaysKeepsItsGroup`, with a pause |
+| A later dialect got no group in 30 days | A split whose outdated side had left waited for ever, and hid every part of its clients | It is dropped at the absence limit, and hides only its own partition | `TestDriftBesideDepartedClientsBlocksNoLaterDialect` |
+| A dialect of 20 had the size 195 | Its repeated reports during the wait counted in the child's share | Reports during the wait do not count. The test also showed that a dropped split must make the search due again | `TestReportsDuringAWaitDoNotInflateAChild` |

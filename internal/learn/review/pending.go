@@ -43,7 +43,7 @@ type pendingSplit struct {
 	// The members last grew by searchGrowth at extendedAt, to extendedCount.
 	extendedAt    float64
 	extendedCount int
-	// outdatedSide, unless nil, postpones the tests until it is confirmed.
+	// outdatedSide, unless nil, postpones the tests until it is confirmed. The split is dropped if that side moves or has left.
 	outdatedSide *outdatedSide
 }
 
@@ -87,11 +87,15 @@ func (r *Reviewer) collectMember(m *member, sample *Sample) {
 		if p.parent != sample.Group || len(p.members) >= min(p.testSize, r.getPendingLimit()) {
 			continue
 		}
-		p.reportCount++
-		if !p.isInside(sample) {
+		// The reports of one side alone say nothing of its share.
+		weight := 1.0
+		if p.outdatedSide != nil {
+			weight = 0
+		}
+		if p.reportCount += weight; !p.isInside(sample) {
 			continue
 		}
-		p.insideCount++
+		p.insideCount += weight
 		if index := p.findClient(m.client); index >= 0 {
 			p.members[index] = m
 			p.repeatCount++
@@ -112,7 +116,9 @@ func (r *reservoir) getPendingLimit() int { return r.getCohortLimit() / 4 }
 func (r *round) isPending(found candidate) bool {
 	inside := found.listInside()
 	return slices.ContainsFunc(r.pendingSplits, func(p *pendingSplit) bool {
-		return math.Sqrt2*p.searchSeparation > found.leastSeparation && isMostlyWithin(inside, p.members)
+		// One that waits is not tested, so it must not hide a part of its clients.
+		return math.Sqrt2*p.searchSeparation > found.leastSeparation && isMostlyWithin(inside, p.members) &&
+			(p.outdatedSide == nil || isMostlyWithin(p.members, inside))
 	})
 }
 
@@ -152,7 +158,11 @@ func (r *round) reviewPendingSplits() {
 // testPendingSplit reports whether p is decided.
 func (r *round) testPendingSplit(parent *grouping.Seed, p *pendingSplit) (isDecided bool) {
 	if p.outdatedSide != nil {
-		return p.outdatedSide.hasMoved()
+		// The clients that have moved may be only the rest of a dialect.
+		if p.outdatedSide.hasMoved() {
+			r.getSample(parent.ID).search = testRecord{}
+		}
+		return p.outdatedSide.hasMoved() || r.lastSeenAt-p.outdatedSide.changedAt > r.getAbsenceLimit(parent)
 	}
 	sample := r.getSample(parent.ID)
 	hasAllClients := r.isComplete(sample) && (p.repeatCount >= min(maxRepeatCount, len(p.members)) || r.now-p.extendedAt > pendingIdleSeconds)

@@ -7,8 +7,10 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/review"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 	"github.com/acfl/acfl/internal/tools/simulate"
 )
 
@@ -251,4 +253,60 @@ func TestClientsThatJoinAnIdleGroupAreSplitOffAtOnce(t *testing.T) {
 	}
 	require.True(t, f.findGroup(dialect) == group && f.findGroup(slang) != group,
 		"the dialect of group %d is in group %d, and the new community in %d", group, f.findGroup(dialect), f.findGroup(slang))
+}
+
+func TestDriftBesideDepartedClientsBlocksNoLaterDialect(t *testing.T) {
+	for _, dayCount := range []int{1, 14} {
+		t.Run(fmt.Sprintf("after %d days", dayCount), func(t *testing.T) {
+			t.Parallel()
+			f := newDecidingFleet(t)
+			language := f.addCommunity(f.drawPoint(nil, 1), 100, 100)
+			f.trainUntilGrouped(language)
+			language.devices = language.devices[:40]
+			moveOptima(f.drawPoint(nil, 1), language)
+			f.runRounds(2*dayCount, 12, language)
+			dialect := &fleetCommunity{optimum: f.drawPoint(language.optimum, 0.5), devices: language.devices[:15]}
+			language.devices = language.devices[15:]
+			for _, device := range dialect.devices {
+				device.community = dialect
+			}
+			moveOptima(make([]float32, fleetParameterCount), dialect)
+			f.runRounds(4, 12, language, dialect)
+			require.True(t, f.findGroup(dialect) != f.findGroup(language), "the dialect has no group")
+		})
+	}
+}
+
+func TestReportsDuringAWaitDoNotInflateAChild(t *testing.T) {
+	t.Parallel()
+	f := newDecidingFleet(t)
+	language := f.addCommunity(f.drawPoint(nil, 1), 120, 120)
+	dialect := f.addCommunity(slices.Clone(language.optimum), 20, 20)
+	f.runRounds(12, 6, language, dialect)
+	moveOptima(f.drawPoint(nil, dialectDistance), dialect)
+	f.runRounds(20, 0.5, dialect)
+	f.runRounds(1, 2, language)
+	size := f.backend.state.Pool.GetSeed(f.findGroup(dialect)).GetSize()
+	require.True(t, size < 25, "the group of 20 clients has the size %.0f", size)
+}
+
+func TestCommunityThatDriftsOverDaysKeepsItsGroupAcrossALeaderChange(t *testing.T) {
+	t.Parallel()
+	f := newDecidingFleet(t)
+	other, community := f.addCommunity(f.drawPoint(nil, 1), 60, 60), f.addCommunity(f.drawPoint(nil, 1), 40, 40)
+	f.trainUntilGrouped(other, community)
+	group, drifted := f.findGroup(community), &fleetCommunity{optimum: f.drawPoint(community.optimum, dialectDistance)}
+	for len(community.devices) > 0 {
+		if len(community.devices) == 8 {
+			f.backend.reviewer = review.New(1)
+			f.runRounds(4, 6, other, community, drifted)
+		}
+		for _, device := range community.devices[:8] {
+			device.community, drifted.devices = drifted, append(drifted.devices, device)
+		}
+		community.devices = community.devices[8:]
+		moveOptima(make([]float32, fleetParameterCount), drifted)
+		f.runRounds(4, 6, other, community, drifted)
+	}
+	require.True(xfail.Mark(t), f.findGroup(drifted) == group, "the community of group %d is in group %d", group, f.findGroup(drifted))
 }
