@@ -6,7 +6,7 @@
 
 **Cause.** The learners did not know which tensors the task freezes. The round wrote buffers that the pattern had made external, and unmerging an adapter does not restore the bytes of its base.
 
-**Fix.** The round gives the learner the constant names. `TorchLearner` drops their gradients before each step, and `GraphLearner` skips them. Any learner's change of such a tensor is discarded. `encode_task` makes no derived buffer external, and a round estimates no external one. For each module, the library keeps the originals of those external tensors that differ after a round.
+**Fix.** The round gives the learner the constant names. `TorchLearner` drops their gradients before each step, and `GraphLearner` skips them. Any learner's change of an external tensor is discarded. At first that held for every frozen tensor, which [lost running statistics](learner-loses-frozen-statistics.md). `encode_task` makes no derived buffer external, and a round estimates no external one. For each module, the library keeps the originals of those external tensors that differ after a round.
 
 **Rejected.** Clearing `requires_grad` breaks `DistributedDataParallel`. Refusing another learner's change would fail every Flower client with BatchNorm, whose counter is frozen, and every 16-bit model; such a client's delta is still that of its own optimizer.
 

@@ -116,34 +116,50 @@ class Learner(ABC):
         """Keep the result of _recall_external_tensors, at the end of a round."""
 
 
-uses_exact_models = ContextVar("uses_exact_models", default=False)
-"""While it is set, a learner evaluates and loads the given tensors, and estimates none of them."""
+exact_evaluators: ContextVar[dict[frozenset[str], Learner] | None] = ContextVar(
+    "exact_evaluators", default=None
+)
+"""While it is set, a learner evaluates and loads the given tensors, and estimates none of them.
+
+A learner that could estimate some adds itself, under the names of the given tensors.
+"""
 
 
 @contextmanager
 def use_exact_models() -> Iterator[None]:
     """Make each loss that of the caller's tensors, also if another learner wraps the evaluator."""
-    token = uses_exact_models.set(True)
+    token = exact_evaluators.set({})
     try:
         yield
     finally:
-        uses_exact_models.reset(token)
+        exact_evaluators.reset(token)
+
+
+def resolve_delegate(learner: Learner, parameters: Parameters) -> Learner:
+    """Return the learner that has evaluated such a model for learner, with the task's names set."""
+    if learner._estimates_statistics:
+        return learner
+    delegate = (exact_evaluators.get() or {}).get(frozenset(parameters), learner)
+    delegate._constant_names = learner._constant_names
+    delegate._external_names = learner._external_names
+    return delegate
 
 
 def adapt_model(learner: Learner, parameters: Parameters) -> Parameters:
     """Return parameters with the device's own running statistics."""
-    buffers = learner._estimate_buffers(parameters)
+    buffers = resolve_delegate(learner, parameters)._estimate_buffers(parameters)
     return {**parameters, **buffers} if buffers else parameters
 
 
 # A read-only flag would not replace these copies, because torch.from_numpy ignores it.
 def train_copy(learner: Learner, parameters: Parameters, config: Any) -> tuple[Parameters, int]:
-    """Call learner.train, and discard any change of a frozen tensor.
+    """Call learner.train, and discard any change of an external tensor.
 
+    Another frozen tensor can be a running statistic, without which the trained weights are useless.
     Neither parameters nor the result shares memory with learner.
     """
     trained, example_count = learner.train(isolate_parameters(learner.train, parameters), config)
-    constants = {name: parameters[name] for name in parameters if name in learner._constant_names}
+    constants = {name: parameters[name] for name in parameters if name in learner._external_names}
     arrays = {name: convert_array(name, trained[name]) for name in trained if name not in constants}
     return {**isolate_parameters(learner.train, arrays), **constants}, example_count
 

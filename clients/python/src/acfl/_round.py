@@ -18,7 +18,14 @@ from acfl._deployment import INITIAL_ENTRY, Deployment
 from acfl._encoding import Parameters
 from acfl._errors import AcflError, RefusedError, UnavailableError
 from acfl._evaluation import LossCache
-from acfl._learner import Learner, adapt_model, evaluate_copy, train_copy, use_exact_models
+from acfl._learner import (
+    Learner,
+    adapt_model,
+    evaluate_copy,
+    resolve_delegate,
+    train_copy,
+    use_exact_models,
+)
 from acfl._local_tensors import LocalTensors
 from acfl._outbox import Receipt
 from acfl._pacing import Answer
@@ -204,9 +211,8 @@ class _Round:
 
     def _select_candidate(self, selection: Selection) -> Deployment:
         has_data = any(loss is not None for loss in selection.losses.values())
-        if not has_data and self._learner._needs_data_for_statistics(
-            self._client.cluster.get_task()
-        ):
+        learner = resolve_delegate(self._learner, selection.initial.parameters)
+        if not has_data and learner._needs_data_for_statistics(self._client.cluster.get_task()):
             return selection.select_without_offer()
         return selection.select_candidate()
 

@@ -14,7 +14,7 @@ import acfl
 from acfl._autocast import disable_autocast_cache
 from acfl._batch_learner import BatchLearner
 from acfl._external import ExternalTensors
-from acfl._learner import uses_exact_models
+from acfl._learner import exact_evaluators
 from acfl._parameters import isolate_parameters, mark_read_only
 from acfl._round import match_names
 from acfl._safetensors import Array, BFloat16
@@ -284,8 +284,10 @@ class TorchLearner(BatchLearner):
     @disable_autocast_cache()
     def load_model(self, parameters: acfl.Parameters) -> None:
         import_parameters(self._module, parameters)
-        if not uses_exact_models.get():
+        if (evaluators := exact_evaluators.get()) is None:
             self._update_buffers()
+        else:
+            evaluators.setdefault(frozenset(parameters), self)
         self._module.eval()
 
     def _update_buffers(self) -> None:
