@@ -34,7 +34,7 @@ type Manifest struct {
 	Successors map[uint64]uint64 `json:"successors"`
 	// Locales maps lowercase language tags, and "" for any other, to IDs of Groups, best first.
 	Locales map[string][]uint64 `json:"locales"`
-	// UnpublishedLocales are the keys of Locales whose best group is not among Groups.
+	// UnpublishedLocales are the keys of Locales whose best group is not among Groups, nor is another of their language and script.
 	UnpublishedLocales []string     `json:"unpublished_locales,omitempty"`
 	Withdrawals        []Withdrawal `json:"withdrawals"`
 

@@ -54,6 +54,11 @@ func (l Locale) String() string {
 // GetLanguage returns the first subtag of String.
 func (l Locale) GetLanguage() string { return l.language.String() }
 
+// SharesLanguageAndScript reports whether l and other differ at most in their region.
+func (l Locale) SharesLanguageAndScript(other Locale) bool {
+	return l.language == other.language && l.script == other.script
+}
+
 // Count is the number of a group's active clients that have a locale.
 type Count struct {
 	Group   uint64

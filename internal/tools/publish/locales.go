@@ -38,11 +38,33 @@ func rankLocales(manifest *api.Manifest, live []api.Group, previous map[string][
 		ids := locales[tag]
 		// A merged group's model stands in for that of its successor.
 		isPredecessor := func(id uint64) bool { return manifest.Successors[id] == ids[0] }
-		if len(ids) > 0 && isUnpublished(ids[0]) && !slices.ContainsFunc(ids, isPredecessor) {
-			unpublished = append(unpublished, tag)
+		lacksBestGroup := len(ids) > 0 && isUnpublished(ids[0]) && !slices.ContainsFunc(ids, isPredecessor)
+		ids = slices.DeleteFunc(ids, isUnpublished)
+		if lacksBestGroup {
+			// A device without data takes the first group, and a group of another language can have a few clients of tag.
+			if index := slices.IndexFunc(ids, func(id uint64) bool { return hasLanguageMajority(live, id, tag) }); index >= 0 {
+				ids = slices.Concat(ids[index:index+1], ids[:index], ids[index+1:])
+			} else {
+				unpublished = append(unpublished, tag)
+			}
 		}
-		locales[tag] = slices.DeleteFunc(ids, isUnpublished)
+		locales[tag] = ids
 	}
 	locales[""] = locale.SortBySupport(supports)
 	return locales, unpublished
+}
+
+// hasLanguageMajority reports whether most locale hints of the live group id have the language and the script of tag.
+func hasLanguageMajority(live []api.Group, id uint64, tag string) bool {
+	index := slices.IndexFunc(live, func(group api.Group) bool { return group.ID == id })
+	if index < 0 {
+		return false
+	}
+	totalShare := 0.0
+	for _, share := range live[index].Locales {
+		if locale.Parse(share.Locale).SharesLanguageAndScript(locale.Parse(tag)) {
+			totalShare += share.Share
+		}
+	}
+	return totalShare > 0.5
 }

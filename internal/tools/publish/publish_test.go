@@ -509,3 +509,24 @@ func TestLocalesIgnoreClientsWithoutHint(t *testing.T) {
 	locales, _ := rankLocales(&api.Manifest{Groups: []api.PublishedGroup{{ID: 1}, {ID: 2}}}, live, nil)
 	require.True(t, slices.Equal(locales["de"], []uint64{2, 1}), "the groups of de are %v, expected group 2 first", locales["de"])
 }
+
+func TestUnpublishedDialectGetsOnlyAModelOfItsLanguageAndScript(t *testing.T) {
+	var live []api.Group
+	for index, shares := range []map[string]float64{
+		{"fr": 0.7, "de-CH": 0.2, "nl": 0.1}, {"de-DE": 1}, {"zh-CN": 1}, {"de-CH": 1}, {"nl": 1}, {"zh-TW": 1},
+	} {
+		group := api.Group{ID: uint64(index + 1), GroupFleet: api.GroupFleet{FleetShare: 0.1}}
+		for tag, share := range shares {
+			group.Locales = append(group.Locales, api.LocaleShare{Locale: tag, Share: share})
+		}
+		live = append(live, group)
+	}
+	manifest := &api.Manifest{Groups: []api.PublishedGroup{{ID: 1}, {ID: 2}, {ID: 3}}}
+	manifest.Locales, manifest.UnpublishedLocales = rankLocales(manifest, live, nil)
+	for tag, expected := range map[string]bool{"de-CH": false, "de-AT": false, "nl": true, "zh-TW": true} {
+		isUnpublished := slices.Contains(manifest.UnpublishedLocales, manifest.FindLocaleKey(tag))
+		require.True(t, isUnpublished == expected, "%s: the unpublished locales are %v", tag, manifest.UnpublishedLocales)
+	}
+	groups := manifest.ListLocaleGroups("de-CH")
+	require.True(t, slices.Equal(groups, []uint64{2, 1}), "the groups of de-CH are %v, expected [2 1]", groups)
+}
