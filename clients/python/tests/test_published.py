@@ -21,6 +21,13 @@ class RecordingHandler(SimpleHTTPRequestHandler):
     def log_request(self, *_):
         self.server.paths.append(self.path)
 
+    def do_GET(self):
+        if not self.path.startswith("/current/"):
+            return super().do_GET()
+        self.send_response(302)
+        self.send_header("Location", self.path.replace("/current/", "/v1/"))
+        return self.end_headers()
+
 
 class Host(ThreadingHTTPServer):
     """Publishes models of one value, whose loss is 1 plus its distance from a device's target."""
@@ -221,3 +228,10 @@ def test_state_file_of_a_client_is_refused(host):
     state.close()
     with pytest.raises(acfl.AcflError, match="belongs to client 'device'"):
         host.select_model()
+
+
+def test_redirect_of_a_static_host_is_not_rewritten(host):
+    host.publish_models({1: 9})
+    host.directory.rename(host.directory.with_name("v1"))
+    host.url = host.url.replace("/published/", "/current/")
+    assert host.select_model() == ("served", 1, 9)

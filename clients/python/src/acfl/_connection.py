@@ -58,6 +58,7 @@ class Connection:
         self._task_prefix = task_prefix
         self.task_urls = sorted(endpoint.url + task_prefix for endpoint in self._endpoints)
         self._convert_error_reply = convert_static_reply if is_static_host else convert_error_reply
+        self._is_static_host = is_static_host
         self._endpoint_index = 0
         self._token = token
         self._retry_timeout = retry_timeout
@@ -103,6 +104,7 @@ class Connection:
             endpoint = self._endpoints[endpoint_index]
             base_url = endpoint.url + (self._task_prefix if is_task_path else "")
             url = base_url + path
+            node_url = None if self._is_static_host else base_url
             offset = upload.offset if upload else 0
             request = self._build_request(
                 method, url, headers or {}, body or b"", offset, connect_timeout, read_timeout
@@ -112,7 +114,7 @@ class Connection:
             try:
                 with (
                     endpoint.acquire_connection() as connection,
-                    closing(_send_with_redirects(connection, request, base_url)) as reply,
+                    closing(_send_with_redirects(connection, request, node_url)) as reply,
                 ):
                     if (content := _read_error_body(request, reply)) is not None:
                         if upload and upload.lower_offset(reply, content):
@@ -217,7 +219,7 @@ def read_chunks(reply: httpx.Response, max_bytes: int) -> Iterator[bytes]:
 
 
 def _send_with_redirects(
-    connection: httpx.Client, request: httpx.Request, base_url: str
+    connection: httpx.Client, request: httpx.Request, node_url: str | None
 ) -> httpx.Response:
     """Follow the redirects of a GET. follow_redirects would read their bodies without a limit."""
     for _ in range(_MAX_REDIRECT_COUNT + 1):
@@ -228,8 +230,8 @@ def _send_with_redirects(
         request = reply.next_request
         # A node does not know a gateway's path prefix.
         match = re.fullmatch("(?:/tasks/[^/]+)?(/v1/.*)", reply.headers["Location"])
-        if match and not str(request.url).startswith(base_url + "/v1/"):
-            resolved = httpx.URL(base_url + match[1])
+        if node_url and match and not str(request.url).startswith(node_url + "/v1/"):
+            resolved = httpx.URL(node_url + match[1])
             request.url = resolved if resolved.netloc == request.url.netloc else request.url
     raise ValueError(f"more than {_MAX_REDIRECT_COUNT} redirects")
 
