@@ -260,7 +260,7 @@ func (s *pass) mayPublish(id uint64, head api.Head) bool {
 	case s.task.Privacy != nil:
 		return head.Version > s.previous.LatestVersions[id] || s.next.FindGroup(id) == nil
 	}
-	return head.ContributionVersion > s.previous.LatestVersions[id]
+	return head.ContributionVersion > s.next.LatestVersions[id]
 }
 
 func (s *pass) publishGroup(ctx context.Context, group api.Group, replacesModels bool) error {

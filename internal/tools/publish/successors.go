@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/acfl/acfl/api"
@@ -14,7 +15,7 @@ func (s *pass) findSuccessors(ctx context.Context) error {
 	s.next.Successors = map[uint64]uint64{}
 	// A rollback or a restore can have undone a merge.
 	hasNewWithdrawal := len(s.next.Withdrawals) > len(s.previous.Withdrawals)
-	for id := range s.next.LatestVersions {
+	for id, latestVersion := range maps.Clone(s.next.LatestVersions) {
 		known, isPublished := s.previous.Successors[id], s.next.FindGroup(id) != nil
 		if s.isLive(id) {
 			continue
@@ -28,6 +29,10 @@ func (s *pass) findSuccessors(ctx context.Context) error {
 			continue
 		} else if err != nil {
 			return err
+		}
+		// The returned group continues the models of id, so it needs further clients too.
+		if returned := history.RestoredAs.ID; returned != 0 {
+			s.next.LatestVersions[returned] = max(s.next.LatestVersions[returned], latestVersion)
 		}
 		if successor := cmp.Or(history.RestoredAs.ID, history.Successor.ID); successor != 0 {
 			s.next.Successors[id] = successor
