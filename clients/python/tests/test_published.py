@@ -235,3 +235,13 @@ def test_redirect_of_a_static_host_is_not_rewritten(host):
     host.directory.rename(host.directory.with_name("v1"))
     host.url = host.url.replace("/published/", "/current/")
     assert host.select_model() == ("served", 1, 9)
+
+
+@pytest.mark.xfail(raises=acfl.AcflError, strict=True, reason="a known issue of README.md")
+def test_state_with_a_damaged_header_is_replaced(host):
+    host.publish_models({1: 9})
+    host.select_model()
+    content = bytearray(host.state_file.read_bytes())
+    content[0] ^= 1
+    host.state_file.write_bytes(content)
+    assert host.select_model() == ("served", 1, 9)

@@ -7,6 +7,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // runStatisticsRounds runs rounds of five clients that measure variance. Rounds with equal numbers have the same clients.
@@ -62,4 +63,15 @@ func TestPublicStatisticsEndWithTheModelsThatTheyDescribe(t *testing.T) {
 		c.runStatisticsRounds(31, 55, 0.6)
 		c.expectPublicVariance(true, 0.6)
 	}
+}
+
+func TestPublishableStatisticsMatchTheWeightsOfTheHead(t *testing.T) {
+	c := newVarianceTask(t, 1)
+	// The early weights give another variance than the head's.
+	c.runStatisticsRounds(1, 15, 9)
+	c.runStatisticsRounds(16, 20, 0.5)
+	served, public := c.getVariance(1), require.Value(c.ReadPublicModel(t.Context(), 1))[1]
+	require.True(t, math.Abs(float64(served-0.5)) < 1e-3, "the served variance is %v, expected 0.5", served)
+	require.True(xfail.Mark(t), c.DescribeHead(1).ContributionVersion == 0 || public < 2*served,
+		"the head is publishable with the variance %v, and is served with %v", public, served)
 }
