@@ -25,7 +25,14 @@ func (r *round) testGroup(group *grouping.Seed) {
 	if hasPassedTest(group) {
 		required = getMergeRequirement(r.config)
 	}
-	r.decideGroup(group, r.compareWithGroups(r.listRepresentatives(sample, nil), r.addTailNeighbor(group, neighbors), required))
+	neighbors = r.addTailNeighbor(group, neighbors)
+	arrivalCount := sample.arrivalCount
+	comparisons := r.compareWithGroups(r.listRepresentatives(sample, nil), neighbors, required)
+	// A failed comparison refreshes the neighbor's sample, which can return clients whose updates still named the neighbor.
+	if findFailure(comparisons) != nil && sample.arrivalCount >= arrivalCount+minSideClients {
+		comparisons = r.compareWithGroups(r.listRepresentatives(sample, nil), neighbors, required)
+	}
+	r.decideGroup(group, comparisons)
 }
 
 // hasPassedTest reports whether group has a fitted boundary. An inherited group has passed its test in the predecessor task.

@@ -1,0 +1,29 @@
+# The changes to lag, drift and sizes on the recorded workloads
+
+Each run is `acfl simulate --in-process --workload DIR --central FILE --seed N`, once. The new code is that with [group sizes](group-sizes.md) and the centroid's reset,
+before a group could reclaim its clients and before the head's lead. Seed 2 was repeated after those and the repairs of their regressions: its mean gaps changed by at most 0.0005, and no count of recovered communities.
+
+| Workload | Seed | Mean gap, 0.4.0 | Now | Recovered, 0.4.0 | Now | Worst rise now |
+|---|---|---|---|---|---|---|
+| `dialects` | 1 | 0.0336 | 0.0349 | 30 | 30 | 0.007 |
+| `dialects` | 2 | 0.0350 | 0.0353 | 30 | 30 | 0.008 |
+| `dialects` | 3 | 0.0333 | 0.0352 | 30 | 30 | 0.012 |
+| `dialects-hard` | 1 | 0.0455 | 0.0458 | 30 | 30 | 0.016 |
+| `dialects-hard` | 2 | 0.0450 | 0.0451 | 29 | 30 | 0.007 |
+| `dialects-hard` | 3 | 0.0456 | 0.0465 | 30 | 30 | 0.013 |
+| `nightly-dialects` | 1 | 0.0522 | 0.0528 | 30 | 30 | 0.025 |
+| `nightly-dialects` | 2 | 0.0533 | 0.0520 | 30 | 30 | 0.027 |
+| `nightly-dialects` | 3 | 0.0532 | 0.0531 | 30 | 30 | 0.016 |
+| `single` | 1 | 0.0028 | 0.0031 | 1 | 1 | 0.000 |
+| `single` | 2 | 0.0034 | 0.0037 | 1 | 1 | 0.002 |
+| `single` | 3 | 0.0031 | 0.0031 | 1 | 1 | 0.001 |
+| `languages` | 1 | 0.0556 | 0.0572 | 17 | 17 | 0.008 |
+| `languages` | 2 | 0.0545 | 0.0536 | 17 | 17 | 0.010 |
+| `languages` | 3 | 0.0553 | 0.0578 | 17 | 17 | 0.014 |
+| `languages-topical` | 1 | 0.0983 | 0.0970 | 16 | 16 | 0.034 |
+| `languages-topical` | 2 | 0.0945 | **0.1025** | 16 | 16 | 0.019 |
+| `languages-topical` | 3 | 0.1007 | 0.0993 | 16 | 16 | 0.014 |
+
+`single` ends with one group in each run. The run in bold misses the aim of at most 0.005 more. Three communities of 60 clients lose 0.02 to 0.04 in it, and the cause was not examined; the other two seeds gain 0.001.
+
+A generated mixture of 200 communities, with 40 dialects of 16 clients, recovers all 200 with both versions, and no community's loss differs by over 0.045. So it does not reproduce the report of such a community at 0.30 above its true group's loss (R3.12). The true groups were not run.
