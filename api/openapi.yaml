@@ -342,7 +342,7 @@ paths:
       operationId: get_public_model
       tags: [operators]
       summary: Get the served model, with the running statistics that may be published
-      description: They are a mean of min_publication_clients clients, or else those of the initial model. The encoding cannot be `packed`.
+      description: They are a mean of min_publication_clients clients, or else those of the initial model. The head has no contribution version while that mean is far from the later statistics. The encoding cannot be `packed`.
       security: [admin: []]
       parameters:
         - $ref: "#/components/parameters/ID"

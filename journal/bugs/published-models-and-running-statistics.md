@@ -6,7 +6,6 @@
 |---|---|---|
 | In a task that freezes running statistics, a device without data gets trained weights with the initial statistics: a loss of 41 against the initial 0.87. Release 0.4.0 has it too | The manifest does not say which frozen tensors belong to a layer that trains | It needs a new field in the task, the manifest and each library |
 | There, a device that evaluates with `TorchLearner` keeps the initial model. In 0.4.0 it took the offer, but the returned arrays lacked its statistics | `select_model` evaluates exactly the published tensors | Its state stores only published files, and would need the device's statistics beside them |
-| A group's first published model had a loss of 1.31 to 1.52, against 0.27 to 0.33 for the served one and 1.39 for the initial one. It is a regression of [the public mean](published-statistics-of-five-clients.md) | The mean spans all rounds since the group began, and the weights are the newest | Discarding the first mean doubles the wait for a publication, and a limit on the distance from the served statistics can withhold a group for ever. Neither was measured |
 | 33 of 600 bit flips in the state of Python's `select_model` fail every later call; 374 in 0.4.0 | A damaged SQLite header or schema is no checksum error | Such a file looks like another program's or a later release's, which must not be truncated. The error names the file |
 
-**Tests.** `test_published_statistics.py`, `TestPublishableStatisticsMatchTheWeightsOfTheHead` and `test_state_with_a_damaged_header_is_replaced`.
+**Tests.** `test_published_statistics.py` and `test_state_with_a_damaged_header_is_replaced`.

@@ -18,7 +18,7 @@ A head has a contribution version only while that mean exists, and the publisher
 
 **Cost.** Two more vectors of the statistics' size in each group. The published statistics are up to 200 contributors old, and no trial has evaluated them; a device still compares the model with its incumbent.
 Only updates that were trained from the round's statistics count, at most 24 in a release, so a group's first publication comes later. After the upgrade each group starts without a mean.
-A group's first published model [can be no better than the initial one](published-models-and-running-statistics.md).
+I did not measure the accuracy of a published BatchNorm model, and [the first one was bad](published-statistics-of-earlier-weights.md).
 
 **Tests.** `TestPublishableStatisticsHoldAllPublicationClients` was an expected failure on the served model, and now reads the public one.
 `TestPublishedStatisticsAreTheMeanOfAllPublicationClients` runs the publisher on a cluster, and got 3 for 2 with the former export.

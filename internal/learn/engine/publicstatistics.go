@@ -2,7 +2,9 @@ package engine
 
 import (
 	"context"
+	"math"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
@@ -14,6 +16,10 @@ import (
 const (
 	// openStatistics and publicStatistics name the open mean and the last complete one. No split or fold keeps them.
 	openStatistics, publicStatistics = "open_statistics", "public_statistics"
+	// maxStatisticsError limits the root mean square change of a layer's normalized outputs that a public mean may cause.
+	maxStatisticsError = 0.25
+	// varianceEpsilon is the default of PyTorch's normalization layers.
+	varianceEpsilon = 1e-5
 )
 
 // addRoundToMean adds the statistics of model, which are the result of a round, with the weight of the round's new clients.
@@ -72,4 +78,53 @@ func (s *State) ReadPublicModel(ctx context.Context, id uint64) ([]float32, erro
 		}
 	}
 	return model, nil
+}
+
+// DescribePublicHead is DescribeHead for the result of ReadPublicModel. It has no contribution version while the last
+// complete mean is far from the later statistics, since that mean then describes the outputs of earlier weights.
+func (s *State) DescribePublicHead(ctx context.Context, id uint64) (api.Head, error) {
+	head, group, reader := s.DescribeHead(id), s.Groups[id], vectorReader{ctx: ctx}
+	// The open mean is preferred to the head's single round, whose sampling error could withhold every model of unlike clients.
+	mean, recent := reader.readVector(group.Vectors[publicStatistics]), reader.readVector(group.Vectors[openStatistics])
+	if recent == nil {
+		model := reader.readVector(group.Head.Model)
+		if reader.err != nil {
+			return api.Head{}, reader.err
+		}
+		for _, statistic := range s.Layout.Statistics {
+			recent = append(recent, model[statistic.Begin:statistic.End]...)
+		}
+	}
+	if mean != nil && s.Layout.computeStatisticsError(mean, recent) > maxStatisticsError {
+		head.ContributionVersion = 0
+	}
+	return head, reader.err
+}
+
+// computeStatisticsError returns the largest root mean square difference, in standard deviations, between a layer's outputs
+// under first and second, which hold l.Statistics consecutively. A layer is a variance, and the mean before it if there is one.
+func (l Layout) computeStatisticsError(first, second []float32) (maxError float64) {
+	end := 0
+	for position, statistic := range l.Statistics {
+		length := statistic.End - statistic.Begin
+		if end += length; !statistic.IsVariance || length == 0 {
+			continue
+		}
+		preceding := l.Statistics[max(position-1, 0)]
+		hasMean := !preceding.IsVariance && preceding.End-preceding.Begin == length
+		var sum float64
+		for index := end - length; index < end; index++ {
+			firstDeviation := math.Sqrt(float64(max(first[index], 0)) + varianceEpsilon)
+			secondDeviation := math.Sqrt(float64(max(second[index], 0)) + varianceEpsilon)
+			var shift float64
+			if hasMean {
+				shift = float64(first[index-length] - second[index-length])
+			}
+			// The limit of 1 keeps a few constant channels from dominating their layer.
+			channelError := min(math.Hypot(shift, firstDeviation-secondDeviation)/max(firstDeviation, secondDeviation), 1)
+			sum += channelError * channelError
+		}
+		maxError = max(maxError, math.Sqrt(sum/float64(length)))
+	}
+	return maxError
 }

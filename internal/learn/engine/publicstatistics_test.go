@@ -6,6 +6,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/task"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/xfail"
 )
@@ -72,6 +73,49 @@ func TestPublishableStatisticsMatchTheWeightsOfTheHead(t *testing.T) {
 	c.runStatisticsRounds(16, 20, 0.5)
 	served, public := c.getVariance(1), require.Value(c.ReadPublicModel(t.Context(), 1))[1]
 	require.True(t, math.Abs(float64(served-0.5)) < 1e-3, "the served variance is %v, expected 0.5", served)
-	require.True(xfail.Mark(t), c.DescribeHead(1).ContributionVersion == 0 || public < 2*served,
+	require.True(t, !c.isPublicHeadPublishable() || public < 2*served,
 		"the head is publishable with the variance %v, and is served with %v", public, served)
+}
+
+func (c *testTask) isPublicHeadPublishable() bool {
+	c.t.Helper()
+	require.True(c.t, c.DescribeHead(1).ContributionVersion > 0, "the head has too few clients")
+	return require.Value(c.DescribePublicHead(c.t.Context(), 1)).ContributionVersion > 0
+}
+
+func TestMeanOfEarlierWeightsIsNotPublishable(t *testing.T) {
+	c := newVarianceTask(t, 1)
+	c.runStatisticsRounds(1, 15, 0.1)
+	c.runStatisticsRounds(16, 19, 0.9)
+	for round := 20; round <= 45; round++ {
+		c.runStatisticsRounds(round, round, 0.9)
+		isPublishable := c.isPublicHeadPublishable()
+		require.True(t, isPublishable == (round >= 40), "round %d is publishable: %t, expected that from round 40", round, isPublishable)
+	}
+	c.expectPublicVariance(true, 0.9)
+}
+
+func TestSamplingErrorOfRoundsDoesNotWithholdPublicModel(t *testing.T) {
+	c := newVarianceTask(t, 1)
+	for round := 1; round <= 30; round++ {
+		c.runStatisticsRounds(round, round, []float32{0.1, 0.9}[round%2])
+	}
+	require.True(t, c.isPublicHeadPublishable(), "the head is not publishable, although both means are 0.5")
+}
+
+func TestStatisticsErrorIsThatOfTheWorstLayerInStandardDeviations(t *testing.T) {
+	layout := Layout{Statistics: []task.StatisticRange{
+		{Begin: 1, End: 2}, {Begin: 2, End: 3, IsVariance: true}, {Begin: 5, End: 6}, {Begin: 6, End: 7, IsVariance: true},
+	}}
+	actual := layout.computeStatisticsError([]float32{10, 10000, 1, 4}, []float32{0, 10000, 0, 4})
+	require.True(t, math.Abs(actual-0.5) < 1e-4, "the error is %v, expected 0.5", actual)
+}
+
+func TestMeanOfEarlierWeightsIsNotPublishableWithoutDeclaredVariance(t *testing.T) {
+	c := newVarianceTask(t, 1)
+	c.Layout.Statistics[0].IsVariance = false
+	c.runStatisticsRounds(1, 15, 0.1)
+	c.runStatisticsRounds(16, 25, 0.9)
+	isPublishable := c.isPublicHeadPublishable()
+	require.True(xfail.Mark(t), !isPublishable, "the mean 0.3 is publishable with a head that has 0.9")
 }
