@@ -99,7 +99,8 @@ At full size the same limit is 2.9 s, so the gain may be larger there.
 
 - **That a link which carries many bytes is not slow.** The probe skipped such links, and so missed a link of 1 MB/s that the epoch saturated: the task stalled, where 0.4.0 excludes one end.
   The independent tester `backlog` (a model) found that. `15f2d0df` probes every link again, and checks an epoch that progresses only once it takes twice as long as the last.
-  `TestProbeFindsASaturatedSlowLink` failed before. **All figures above precede that commit**, and false exclusions may have returned in part.
+  `TestProbeFindsASaturatedSlowLink` failed before. On three nodes the longest gap between publications fell from 64 s to 14 or 15. **All figures above precede that commit.**
+  Two runs after it had 161 and 153 uploads a second in the fault, at a p99 of 7.9 and 8.7 s, without an exclusion. But while the zone caught up, both excluded healthy nodes, and the p99 of that minute was 9.5 s instead of 5.
 - That the 30 s stop was only harmful. In the limiter's model it was all that bounded the first epochs of an overload, so an overdue epoch now leaves the open one 51 updates a second.
 - That any new unit of work ends a stall. Each change of the workers then hid a lost payload for 30 s more, so only the publication ends one.
 - That a handler can outlast its caller. The leader's call to itself then blocked its own driver.
