@@ -39,6 +39,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Holding a group's updates until it is due](held-updates.md)
 - [One group stores the trunk](stored-trunk.md)
 - [The working model exists only with `--audit`](working-model-is-optional.md)
+- [A lost zone](zone-loss.md)
 
 ## Requests and load
 
@@ -124,4 +125,4 @@ Each entry records one design decision: the problem, the options with their numb
 | 0.1 | [Results](results-0.1.1.md), [performance](performance-0.1.1.md), [scale](scale.md) |
 | 0.2 | [Performance](performance-0.2.0.md) |
 | 0.3 | [The cost of the fixes](cost-of-fixes-0.3.1.md), [weakened promises](weakened-promises.md), [weakened tests](weakened-tests.md), [the status of recorded bugs](bugs/status-of-recorded-bugs.md) |
-| 0.4 | [The deployed loss](deployed-loss-matrix.md), [model quality at the release](results-0.4.0.md), [the target on real machines](target-on-machines.md), [where its time goes](where-the-time-goes.md), [the local figures](release-figures-0.4.0.md), [the independent check](promise-check-0.4.0.md), [replaced tests](replaced-tests-0.4.0.md), [the code review](code-review-0.4.0.md) |
+| 0.4 | [The deployed loss](deployed-loss-matrix.md), [model quality at the release](results-0.4.0.md), [the target on real machines](target-on-machines.md), [where its time goes](where-the-time-goes.md), [the local figures](release-figures-0.4.0.md), [the independent check](promise-check-0.4.0.md), [replaced tests](replaced-tests-0.4.0.md), [the code review](code-review-0.4.0.md), [the cost of the later fixes](cost-of-fixes-after-0.4.0.md) |

@@ -21,3 +21,6 @@ The leader reads the buffer's sum up to three times. A buffer without the client
 
 **Tests.** `TestErasureLeavesNoVectorThatShowsWhoTypedAToken` runs two histories that differ in which client typed which tokens, with merges and retirements, and compares every vector.
 `TestClientWithItsOwnRowsDoesNotDominateReleaseAfterErasure` guards the bound. Two tests that expected the other clients' sketches to survive now expect zeros.
+
+**Incomplete at first.** The independent tester `remnants` (a model) repeated an erasure of 0.4.0 after the upgrade. The slot had no key, so the other sketches stayed and gave the delta.
+A keyless slot now clears them once (`TestRepeatedErasureRemovesSketchesThatEarlierReleaseLeft`).

@@ -10,3 +10,8 @@
 
 **Tests.** `TestPausedChildKeepsInheritedModelWhileParentReleases`, and a case of `TestOfferWithoutDeviceRuleIsNoWorseThanInitialModel` (errors of 1.79 and 1.31 without the fix, against a limit of 1.09).
 The random histories of the registry now take the pause as an input of an offer. They no longer exempt a head from the order of entries.
+
+**A regression of that fix.** The independent tester `remnants` (a model) paused a child whose clients had already followed the parent, and they got a model 4 or 5 releases older, under the new ID. That breaks P3, which is worse than the bug.
+The group now records at its pause whether its head was still its publisher's latest entry, and keeps the head only then (`TestPauseOffersNoEarlierModel`). The wrong guess was that no client of a group has had more than its head.
+
+**Open.** A child that already follows its parent keeps following it during a pause (`TestPauseStopsChildThatFollowsItsParent`). Making the parent's latest entry its head would also replace its candidate, which can hold unreleased steps.

@@ -89,6 +89,8 @@ type State struct {
 	HeldCount  uint32 `protobuf:"varint,6,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
 	ResetCount uint32 `protobuf:"varint,7,opt,name=reset_count,json=resetCount,proto3" json:"reset_count,omitempty"`
 	Paused     bool   `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
+	// Set during a pause that began while the head was its publisher's latest entry, so that no client of the group has had a later one.
+	KeepsInheritedHead bool `protobuf:"varint,261,opt,name=keeps_inherited_head,json=keepsInheritedHead,proto3" json:"keeps_inherited_head,omitempty"`
 	// The version at which the candidate was last reset.
 	ResetVersion uint64 `protobuf:"varint,15,opt,name=reset_version,json=resetVersion,proto3" json:"reset_version,omitempty"`
 	// The updates that resets have dropped from the candidate since the group's last rollback.
@@ -217,6 +219,13 @@ func (x *State) GetResetCount() uint32 {
 func (x *State) GetPaused() bool {
 	if x != nil {
 		return x.Paused
+	}
+	return false
+}
+
+func (x *State) GetKeepsInheritedHead() bool {
+	if x != nil {
+		return x.KeepsInheritedHead
 	}
 	return false
 }
@@ -1283,7 +1292,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\xde\v\n" +
+	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\x91\f\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1295,7 +1304,8 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"held_count\x18\x06 \x01(\rR\theldCount\x12\x1f\n" +
 	"\vreset_count\x18\a \x01(\rR\n" +
 	"resetCount\x12\x16\n" +
-	"\x06paused\x18\b \x01(\bR\x06paused\x12#\n" +
+	"\x06paused\x18\b \x01(\bR\x06paused\x121\n" +
+	"\x14keeps_inherited_head\x18\x85\x02 \x01(\bR\x12keepsInheritedHead\x12#\n" +
 	"\rreset_version\x18\x0f \x01(\x04R\fresetVersion\x120\n" +
 	"\x14dropped_update_count\x18( \x01(\x04R\x12droppedUpdateCount\x12)\n" +
 	"\x10budgeted_version\x18) \x01(\x04R\x0fbudgetedVersion\x12'\n" +

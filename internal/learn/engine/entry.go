@@ -100,6 +100,16 @@ func (g *Group) ListEntries() []*registry.Entry {
 	return append([]*registry.Entry{g.Head}, g.FormerEntries...)
 }
 
+// hasLaterEntry reports whether the registry has a later entry of the group that published id.
+func (s *State) hasLaterEntry(id registry.ID) bool {
+	for _, group := range s.Groups {
+		if slices.ContainsFunc(group.ListEntries(), func(entry *registry.Entry) bool { return id.Precedes(entry.ID) }) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *State) loadRegistry(ctx context.Context) (registry.Registry, error) {
 	var entries []*registry.Entry
 	for _, seed := range s.Pool.ListGroups() {

@@ -108,3 +108,13 @@ func TestClientWithItsOwnRowsDoesNotDominateReleaseAfterErasure(t *testing.T) {
 	share := tensor.Dot(ownRow, ownRow) / tensor.Dot(change, change)
 	require.True(t, share > 0 && share <= 0.41, "one client has %v of the change's squared norm, expected above 0 and at most 0.4", share)
 }
+
+func TestRepeatedErasureRemovesSketchesThatEarlierReleaseLeft(t *testing.T) {
+	c := newEmbeddingTask(t)
+	c.runEpoch([]testUpdate{c.newTokenUpdate(1, 1), c.newTokenUpdate(2, 2), c.newTokenUpdate(3, 3)})
+	// Release 0.4.0 removed the key, and kept the other clients' sketches.
+	c.Pool.GetSeed(1).GetState().Aggregator.EraseClient(grouping.ClientKey{1}.GetContributorID())
+	c.eraseClient(1)
+	sketches := c.readVector(1, aggregator.SlotSketches)
+	require.True(t, len(sketches) > 0 && tensor.Dot(sketches, sketches) == 0, "the buffer keeps the other clients' sketches")
+}

@@ -43,8 +43,8 @@ func (e *Editor) eraseFromBuffers(clients []grouping.ClientKey) {
 		e.state.Groups[id] = group
 		e.editSeed(id, func(state *grouping.SeedState) {
 			state.Aggregator.Buffer.HasEstimatedSlots = true
-			// An anonymous slot has no sketch.
-			if hasSlot && group.Vectors[aggregator.SlotSketches] != nil {
+			// Each loss of the sketches can delay the release, so an anonymous slot causes only one.
+			if (hasSlot || !buffer.HasEstimatedSlots) && group.Vectors[aggregator.SlotSketches] != nil {
 				group.Vectors[aggregator.SlotSketches] = Values(state.Aggregator.Buffer.EraseSketches(geometry.Length))
 			}
 		})

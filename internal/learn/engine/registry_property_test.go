@@ -320,6 +320,7 @@ func (h *registryHistory) checkOfferIsPure(id uint64, client registry.Client, ex
 	state := NewState(h.Pool.GetConfig(), h.Layout, h.InitialModel, 0)
 	for _, group := range state.Groups {
 		group.Head, group.Check.Paused = h.Groups[id].Head, h.Groups[id].Check.Paused
+		group.Check.KeepsInheritedHead = h.Groups[id].Check.KeepsInheritedHead
 	}
 	state.Groups[2].FormerEntries = slices.Collect(maps.Values(indexEntries(h.State)))
 	router := require.Value(state.NewRouter(h.t.Context()))

@@ -7,6 +7,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // A device of the child stores its fine-tuned model under the child's ID, whichever group the child has joined since.
@@ -59,6 +60,39 @@ func TestRollbackDiscardsUpdatesThatChildrenTrainedFromWithdrawnHead(t *testing.
 			}
 		})
 	}
+}
+
+// releaseModel gives the group a new head of its own.
+func (c *testTask) releaseModel(group uint64) {
+	former := c.Groups[group].Head.ID
+	c.runEpoch(c.newUpdates(20, group, c.GetBase(group), make(Values, c.Layout.ParameterCount)))
+	if c.Groups[group].Head.ID == former {
+		c.applyOperation(api.Operation{Type: api.EventApprove, Group: group, IsForced: true})
+	}
+	require.True(c.t, c.Groups[group].Head.ID != former, "group %d has released nothing", group)
+}
+
+// newChildThatFollowedParent returns a child without a release, which was paused after a further release of its parent, group 1.
+func newChildThatFollowedParent(t *testing.T) (c *routedTraining, child uint64) {
+	c = newTrainedGroups(t, []float32{10, 0})
+	child = c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, []float32{10, 1})[0].Child
+	c.releaseModel(1)
+	require.True(t, c.selectModel(child, registry.Client{}).Offer.ID == c.Groups[1].Head.ID, "the child does not follow its parent")
+	c.applyOperation(api.Operation{Type: api.EventPause, Group: child})
+	return c, child
+}
+
+func TestPauseOffersNoEarlierModel(t *testing.T) {
+	c, child := newChildThatFollowedParent(t)
+	offer := c.selectModel(child, registry.Client{}).Offer
+	require.True(t, offer.ID == c.Groups[1].Head.ID, "the pause changes the offer to %v", offer.ID)
+}
+
+func TestPauseStopsChildThatFollowsItsParent(t *testing.T) {
+	c, child := newChildThatFollowedParent(t)
+	c.releaseModel(1)
+	offer := c.selectModel(child, registry.Client{}).Offer
+	require.True(xfail.Mark(t), offer.ID != c.Groups[1].Head.ID, "the paused group's clients get its parent's new model")
 }
 
 func TestPausedChildKeepsInheritedModelWhileParentReleases(t *testing.T) {

@@ -310,3 +310,31 @@ func TestCommunityThatDriftsOverDaysKeepsItsGroupAcrossALeaderChange(t *testing.
 	}
 	require.True(xfail.Mark(t), f.findGroup(drifted) == group, "the community of group %d is in group %d", group, f.findGroup(drifted))
 }
+
+func TestLeaderChangeAfterTrafficShareIsRaisedRetiresNoExcludedCommunity(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	selected, excluded := f.addCommunity(f.drawPoint(nil, 1), 20, 0), f.addCommunity(f.drawPoint(nil, 1), 15, 0)
+	f.trainUntilGrouped(selected, excluded)
+	f.backend.reviewer.ExcludedShare = 0.9
+	f.runRounds(10, 24, selected)
+	require.True(t, len(f.backend.state.Groups) == 2, "the group is retired while its clients are excluded")
+	f.backend.reviewer = review.New(1)
+	f.runRounds(3, 24, selected)
+	require.True(xfail.Mark(t), len(f.backend.state.Groups) == 2, "the group is retired before its clients have had 7 days to return")
+}
+
+func TestPauseDoesNotBlockReplacementAtMaxGroups(t *testing.T) {
+	t.Parallel()
+	f := newDecidingFleet(t)
+	language := f.addCommunity(f.drawPoint(nil, 1), 60, 60)
+	dialect := f.addCommunity(f.drawPoint(language.optimum, dialectDistance), 20, 20)
+	f.trainUntilGrouped(language, dialect)
+	f.runRounds(12, 4, language, dialect)
+	f.editConfig(func(config *grouping.Config) { config.MaxGroups = 2 })
+	require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventPause}))
+	late := f.addCommunity(f.drawPoint(nil, 1), 20, 20)
+	f.runRounds(12, 4, language, dialect, late)
+	group := f.findGroup(late)
+	require.True(xfail.Mark(t), group != f.findGroup(language) && group != f.findGroup(dialect), "the distinct community has no group")
+}

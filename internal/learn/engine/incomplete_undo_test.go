@@ -1,0 +1,71 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/registry"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
+)
+
+var languageCentroid, dialectCentroid = []float32{10, 0}, []float32{10, 8}
+
+// newMergedDialect returns a task after the merge of its dialect, group 2, into its language, group 1.
+func newMergedDialect(t *testing.T) (c *routedTraining, dialectHead registry.ID, mergeVersion uint64) {
+	c = newTrainedGroups(t, languageCentroid, dialectCentroid)
+	dialectHead = c.Groups[2].Head.ID
+	c.applyOperation(api.Operation{Type: api.EventMerge, Group: 2, Successor: 1})
+	return c, dialectHead, c.Version
+}
+
+func (c *testTask) splitDialect() Event {
+	return c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, languageCentroid, dialectCentroid)[0]
+}
+
+func TestRollbackDoesNotDuplicateSeparatedDialect(t *testing.T) {
+	c, _, mergeVersion := newMergedDialect(t)
+	require.True(t, c.splitDialect().RestoredGroup == 2, "the split does not undo the merge")
+	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: mergeVersion})
+	require.True(xfail.Mark(t), len(c.Groups) == 2, "two communities have %d groups", len(c.Groups))
+}
+
+func TestSecondUndoingOfMergeReturnsDialectModel(t *testing.T) {
+	c, dialectHead, _ := newMergedDialect(t)
+	child := c.splitDialect().Child
+	require.True(t, c.Groups[child].Head.ID == dialectHead, "the first split does not return the dialect's model")
+	c.applyOperation(api.Operation{Type: api.EventMerge, Group: child, Successor: 1})
+	child = c.splitDialect().Child
+	require.True(xfail.Mark(t), c.Groups[child].Head.ID == dialectHead, "the second split starts from %v", c.Groups[child].Head.ID)
+}
+
+func TestSplitOfSuccessorSideUndoesMerge(t *testing.T) {
+	c, dialectHead, _ := newMergedDialect(t)
+	c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, dialectCentroid, languageCentroid)
+	head := c.Groups[c.Pool.Compete(dialectCentroid).Group].Head.ID
+	require.True(xfail.Mark(t), head == dialectHead, "the dialect's group has the head %v, expected %v", head, dialectHead)
+}
+
+func TestRollbackWithdrawsReleaseOfChildThatWasMergedBack(t *testing.T) {
+	c := newTrainedGroups(t, languageCentroid)
+	target, child := c.Groups[1].Checkpoints[0], c.splitDialect().Child
+	c.releaseModel(child)
+	released := c.Groups[child].Head.ID
+	c.applyOperation(api.Operation{Type: api.EventMerge, Group: child, Successor: 1})
+	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: target.Version})
+	require.True(xfail.Mark(t), c.isWithdrawn(released), "the child's release from the withdrawn model stays deployed")
+}
+
+func TestRollbackPinsNoRedundantSeed(t *testing.T) {
+	c := newTrainedGroups(t, languageCentroid, []float32{10, 0.01})
+	c.runEpoch(nil)
+	editor := NewEditor(c.State)
+	events := require.Value(editor.ApplyIntents(t.Context(), c.Pool, []grouping.Intent{{Type: api.EventMerge, Group: 2, Successor: 1}}))
+	require.True(t, len(events) == 1, "the reviewer's merge has the events %+v", events)
+	c.State = editor.GetState()
+	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: c.Version})
+	isPinned := slices.ContainsFunc(c.Pool.ListGroups(), func(seed *grouping.Seed) bool { return seed.Pinned })
+	require.True(xfail.Mark(t), !isPinned, "a seed that the reviewer found redundant returns pinned")
+}
