@@ -23,9 +23,12 @@ A test now resets a centroid that is further from the mean of the group's latest
 
 ## A drift over days
 
-If the others keep reporting, as during an app's rollout, the split is right when it is made. The parent was then retired once it was empty.
-Each sampled client now remembers the group that it last left. A group that has lost four fifths of its clients to a younger one takes that one over, with its centroid and its candidate.
-A new leader's sample lacks that history for the clients that have already moved, and the parent is then retired as before. Test: `TestCommunityThatDriftsOverDaysKeepsItsGroup`.
+If the others keep reporting, as during an app's rollout, the split is right when it is made. The parent is retired once it is empty. **This is open:** `TestCommunityThatDriftsOverDaysKeepsItsGroup` is an expected failure.
+
+**Failed attempt.** A group that had lost four fifths of its clients to a younger one reclaimed that one, with its centroid, its candidate and later its head.
+The independent tester `late` (a model) then found four bugs in it. It replaced the head of a paused group without approval. The publisher counted the clients from before the drift,
+and so published a model that differed from a public one by 15 clients. The manifest ranked the model from before the drift first. A rollback withdrew all the group's earlier entries.
+Each came from one ID with two histories, and it also failed across a leader change, so it was removed. Passing only the name to the younger group would have fewer states.
 
 ## Four regressions
 
@@ -34,6 +37,6 @@ The independent tester `dialects` (a model) found these.
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A new community took over the group of a dialect that was idle for a day | Clients that had changed their signatures and come from another group counted as a drift of this one | Only a client that was in the group at the other side's last reports counts | `TestClientsThatJoinAnIdleGroupAreSplitOffAtOnce` |
-| After a group had reclaimed its clients, they got its model from before the drift until a trial passed, and throughout a pause | The merge kept the successor's head | The group also takes the younger one's head | `TestCommunityThatDriftsOverDaysKeepsItsGroup`, with a pause |
+| After a group had reclaimed its clients, they got its model from before the drift until a trial passed, and throughout a pause | The merge kept the successor's head | No group reclaims clients any more | `TestCommunityThatDriftsOverDaysKeepsItsGroup` |
 | A later dialect got no group in 30 days | A split whose outdated side had left waited for ever, and hid every part of its clients | It is dropped at the absence limit, and hides only its own partition | `TestDriftBesideDepartedClientsBlocksNoLaterDialect` |
 | A dialect of 20 had the size 195 | Its repeated reports during the wait counted in the child's share | Reports during the wait do not count. The test also showed that a dropped split must make the search due again | `TestReportsDuringAWaitDoNotInflateAChild` |

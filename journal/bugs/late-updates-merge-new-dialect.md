@@ -4,6 +4,8 @@
 
 **Cause.** Those updates named the parent, which moved their clients back into its sample. The child's test failed, and refreshed the parent's sample. That returned the clients, but the test was repeated with the child's former, empty list.
 
-**Fix.** A failed test is repeated if it has returned clients to the group.
+**Fix.** A failed test is repeated if it has returned more clients to the group than it has tested.
+
+**Failed attempt.** Repeating it for any 4 returned clients kept an arbitrary group from being merged: `TestReviewerRemovesNoGroupInTransition` failed in 12 of 12 runs.
 
 **Test.** `TestChildIsNotMergedBecauseItsLateUpdatesNameTheParent`.

@@ -36,8 +36,6 @@ type Intent struct {
 	ByOperator bool
 	// HasDepartedClients is set for the retirement of a group whose clients are mostly absent. They do not count for the successor.
 	HasDepartedClients bool
-	// ReplacesSuccessor is set for the merge of a group that has all the clients of Successor. That takes its centroid and its models.
-	ReplacesSuccessor bool
 
 	// The reviewer sets the remaining fields, for a split or a refit.
 
@@ -197,10 +195,7 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	for _, count := range from.Locales {
 		to.addLocale(count.Locale, count.Mass, count.ClientMask, count.ClientIds...)
 	}
-	if intent.ReplacesSuccessor {
-		change.FoldWeight = 1 - minFoldWeight
-		next.takeCentroid(group)
-	} else if change.Type == api.EventMerge && from.CentroidMass > 0 {
+	if change.Type == api.EventMerge && from.CentroidMass > 0 {
 		share := from.CentroidMass / (from.CentroidMass + to.CentroidMass)
 		isDistant := float64(tensor.SquaredDistance(group.GetCentroid(), successor.GetCentroid())) > to.SquaredRadius.GetValue()
 		if to.Composite = to.Composite || from.Composite || intent.ByOperator && isDistant; to.Composite {
@@ -220,20 +215,6 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 		pool = pool.redirectBoundaries(group.ID, successorID)
 	}
 	return pool, change, nil
-}
-
-// takeCentroid gives the mutable seed the centroid of source, and its boundaries against third groups.
-func (s *Seed) takeCentroid(source *Seed) {
-	from, to := source.Clone().state, s.state
-	s.Centroid, to.Boundaries = slices.Clone(source.GetCentroid()), nil
-	for index, boundary := range from.Boundaries {
-		if boundary.Neighbor != s.ID {
-			s.Centroid, to.Boundaries = append(s.Centroid, source.getDiscriminant(index)...), append(to.Boundaries, boundary)
-		}
-	}
-	to.CentroidMass, to.CentroidNoise, to.CentroidClients = from.CentroidMass, from.CentroidNoise, from.CentroidClients
-	to.SquaredRadius, to.ConfirmedClients, to.Composite = from.SquaredRadius, from.ConfirmedClients, from.Composite
-	to.ActiveAt = max(to.ActiveAt, from.ActiveAt)
 }
 
 func computeFoldWeight(folded, successor *SeedState) float32 {

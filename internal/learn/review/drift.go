@@ -3,7 +3,6 @@ package review
 import (
 	"slices"
 
-	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
@@ -92,35 +91,4 @@ func (r *round) estimateDriftedCentroid(group *grouping.Seed) *grouping.Estimate
 		return nil
 	}
 	return estimate
-}
-
-// minHeirShare is the share of a group's clients that must have moved to one other group for the two to be the same community.
-const minHeirShare = 0.8
-
-// reclaimClients merges into group, which has lost its clients, the younger group to which they have moved, and reports whether
-// there is one. A drift that reaches a community over days looks like a dialect until then. It keeps its ID, name and checkpoints.
-func (r *round) reclaimClients(group *grouping.Seed) bool {
-	sample := r.getSample(group.ID)
-	var heir *grouping.Seed
-	heirCount, totalCount := 0, len(sample.members)+sample.expiredCount
-	for _, other := range r.liveGroups {
-		members, movedCount := r.getSample(other.ID).members, 0
-		for _, m := range members {
-			if m.formerGroup == group.ID && other != group {
-				movedCount++
-			}
-		}
-		if totalCount += movedCount; movedCount > heirCount && 2*movedCount > len(members) {
-			heir, heirCount = other, movedCount
-		}
-	}
-	if heirCount < r.config.MinGroupClients || float64(heirCount) < minHeirShare*float64(totalCount) ||
-		heir.GetState().CreatedAt <= group.GetState().CreatedAt || heir.Pinned || r.isChanged[heir.ID] || !r.canFold(heir.ID, group.ID) {
-		return false
-	}
-	r.addRemoval(grouping.Intent{
-		Type: api.EventMerge, Group: heir.ID, Successor: group.ID, ReplacesSuccessor: true,
-		Evidence: encodeEvidence(map[string]any{"reason": "it had taken over the clients of that group", "client_count": heirCount}),
-	})
-	return true
 }

@@ -38,8 +38,6 @@ type member struct {
 	arrivedAt float64
 	// group is the group whose sample holds the member, and spare the spare that won it, or 0.
 	group, spare uint64
-	// formerGroup is the group from which the client last moved, or 0.
-	formerGroup uint64
 	// hasCompeted is set if the reviewer has assigned the member since its report.
 	hasCompeted bool
 }

@@ -26,10 +26,11 @@ func (r *round) testGroup(group *grouping.Seed) {
 		required = getMergeRequirement(r.config)
 	}
 	neighbors = r.addTailNeighbor(group, neighbors)
-	arrivalCount := sample.arrivalCount
-	comparisons := r.compareWithGroups(r.listRepresentatives(sample, nil), neighbors, required)
+	arrivalCount, members := sample.arrivalCount, r.listRepresentatives(sample, nil)
+	comparisons := r.compareWithGroups(members, neighbors, required)
 	// A failed comparison refreshes the neighbor's sample, which can return clients whose updates still named the neighbor.
-	if findFailure(comparisons) != nil && sample.arrivalCount >= arrivalCount+minSideClients {
+	// The failure stands unless they outnumber the tested clients, since a boundary also returns some of an arbitrary partition.
+	if findFailure(comparisons) != nil && sample.arrivalCount-arrivalCount > max(minSideClients, len(members)) {
 		comparisons = r.compareWithGroups(r.listRepresentatives(sample, nil), neighbors, required)
 	}
 	r.decideGroup(group, comparisons)
@@ -66,9 +67,6 @@ func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
 			failed.IsFeature = true
 			r.addRefutedSplit(group, failed)
 		}
-	}
-	if activeCount, threshold := r.countActiveClients(group); failed != nil && activeCount < threshold && r.reclaimClients(group) {
-		return
 	}
 	if failed != nil && !r.pool.IsInTransition(failed.neighbor) && r.canFold(group.ID, failed.neighbor.ID) {
 		activeCount, threshold := r.countActiveClients(group)

@@ -190,18 +190,18 @@ func (r *reservoir) addSample(sample *Sample, arrivedAt, seenAt float64) *member
 	m, isKnown := r.members[sample.Client]
 	signedAt := seenAt - float64(sample.StalenessSeconds)
 	if !isKnown || m.scale != scale || !slices.Equal(m.values, values) {
-		formerGroup, joinedAt := sample.PreviousGroup, 0.0
+		joinedAt := 0.0
 		if sample.IsFirstInGroup() {
 			joinedAt = signedAt
 		}
 		if isKnown {
-			if arrivedAt, formerGroup, joinedAt = m.arrivedAt, m.formerGroup, m.joinedAt; m.group != sample.Group {
+			if arrivedAt, joinedAt = m.arrivedAt, m.joinedAt; m.group != sample.Group {
 				r.groups[m.group].departureCount++
-				formerGroup, joinedAt = m.group, signedAt
+				joinedAt = signedAt
 			}
 			r.removeMember(m)
 		}
-		m = &member{client: sample.Client, values: values, scale: scale, arrivedAt: arrivedAt, formerGroup: formerGroup, joinedAt: joinedAt}
+		m = &member{client: sample.Client, values: values, scale: scale, arrivedAt: arrivedAt, joinedAt: joinedAt}
 		// The sample may have evicted the earlier signature of a returning client.
 		if m.addRemainder(sample, r.buffer); isKnown || arrivedAt == 0 && sample.Balance != 0 {
 			m.changedAt = signedAt
@@ -244,7 +244,6 @@ func (r *reservoir) assignMember(m *member, outcome grouping.Outcome) {
 	if previous := r.groups[m.group]; previous != nil {
 		previous.members = removePointer(previous.members, m)
 		previous.departureCount++
-		m.formerGroup = m.group
 	}
 	if len(sample.members) >= r.getCohortLimit() {
 		r.evictMember(sample)

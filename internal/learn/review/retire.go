@@ -62,7 +62,7 @@ func (r *round) retireAbsentGroups() {
 		if group.Pinned || r.lacksCohortMembers(group) || r.lastSeenAt-group.GetState().ActiveAt <= limit {
 			continue
 		}
-		if r.isChanged[group.ID] || r.reclaimClients(group) {
+		if r.isChanged[group.ID] {
 			continue
 		}
 		successor := r.pool.FindNearestGroup(group.GetCentroid(), func(other *grouping.Seed) bool {

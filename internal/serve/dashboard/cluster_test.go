@@ -35,7 +35,13 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, options localcluster.Options, groupCount int) testCluster {
-	options.Configure = func(c *config.Config) { c.Grouping.InitialSeeds, c.Grouping.MinReleaseClients = groupCount, 1 }
+	options.Configure = func(c *config.Config) {
+		c.Grouping.InitialSeeds, c.Grouping.MinReleaseClients = groupCount, 1
+		// A node refuses requests while it lags by this timeout, which a busy machine can cause. One node needs no election.
+		if options.NodeCount == 1 {
+			c.Peer.ElectionTimeout = config.Duration{Duration: 10 * time.Second}
+		}
+	}
 	c := testCluster{Cluster: clustertest.Start(t, options), t: t}
 	c.options = client.Options{Endpoints: c.GetEndpoints(), RootCAs: c.Credentials.RootCAs}
 	c.admin = require.Value(client.NewAdmin(c.options, c.Credentials.AdminToken))
