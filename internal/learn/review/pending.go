@@ -80,7 +80,8 @@ func (p *pendingSplit) findClient(client grouping.ClientKey) int {
 func (r *Reviewer) collectMember(m *member, sample *Sample) {
 	for _, p := range r.pendingSplits {
 		if p.parent == sample.Group && p.outdatedSide != nil {
-			if p.outdatedSide.addReport(m, p.isInside(sample)); p.outdatedSide.isConfirmed() {
+			// Members that keep reporting would train the model of the idle side, which is worse than a wrong split.
+			if p.outdatedSide.addReport(m, p.isInside(sample)); p.outdatedSide.isConfirmed() || p.repeatCount >= maxRepeatCount {
 				p.outdatedSide = nil
 			}
 		}

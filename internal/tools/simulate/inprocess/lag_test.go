@@ -314,3 +314,17 @@ func TestPauseDoesNotBlockReplacementAtMaxGroups(t *testing.T) {
 	group := f.findGroup(late)
 	require.True(xfail.Mark(t), group != f.findGroup(language) && group != f.findGroup(dialect), "the distinct community has no group")
 }
+
+func TestDialectWhoseSplitWaitsDoesNotTrainItsIdleLanguage(t *testing.T) {
+	t.Parallel()
+	f := newDecidingFleet(t)
+	language := f.addCommunity(f.drawPoint(nil, 1), 120, 120)
+	dialect := f.addCommunity(slices.Clone(language.optimum), 20, 20)
+	f.runRounds(12, 6, language, dialect)
+	formerDistance := f.measureServedDistance(language)
+	moveOptima(f.drawPoint(nil, dialectDistance), dialect)
+	f.runRounds(42, 1.0/3, dialect)
+	distance := f.measureServedDistance(language)
+	require.True(t, distance < formerDistance+0.1,
+		"the distance of the language's model rose from %.2f to %.2f", formerDistance, distance)
+}
