@@ -7,6 +7,9 @@
 
 **Fix.** The wait ends after 24 consecutive reports of clients that the split has already collected, which is the existing sign that no others are expected.
 
+**Only in part.** With real nodes the excess loss is now 0.014, 0.036 and 0.150 in three runs, and 0.022 in the control; 0.4.0 had 0.013.
+So the clients can still train the head too far before their 24th report. Removing the wait would end that, and reopen the split of a drifting community.
+
 **Cost.** If a few clients of a drifting community report that often before any other returns, the community is split from itself, as in 0.4.0.
 The case in which the idle clients are the smaller side was not examined.
 
