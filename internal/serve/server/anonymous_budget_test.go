@@ -3,11 +3,11 @@ package server
 import (
 	"bytes"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -20,7 +20,7 @@ import (
 func joinFieldNames(count int64, separator string) string {
 	var names []string
 	for index := range count {
-		names = append(names, fmt.Sprintf("%020d", index))
+		names = append(names, strconv.FormatInt(index, 36))
 	}
 	return strings.Join(names, separator)
 }
@@ -35,15 +35,15 @@ func TestInputBeforeAuthenticationIsBounded(t *testing.T) {
 		return frames
 	}
 	// From Go 1.27 on, net/http itself refuses a request with more than 500 header values.
-	const fieldCount = 490
+	const fieldCount, nameSuffix = 490, "-padding-to-twenty"
 	verifier, _ := createTokens(t)
 	for name, c := range map[string]struct {
 		input           string
 		connectionCount int64
 	}{
-		"fields": {"GET /healthz HTTP/1.1\r\n" + joinFieldNames(fieldCount, ":\r\n"), 1300},
+		"fields": {"GET /healthz HTTP/1.1\r\n" + joinFieldNames(fieldCount, nameSuffix+":\r\n"), 1300},
 		"trailer names": {
-			"PUT /v1/task HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\nTrailer: " + joinFieldNames(fieldCount, ",") +
+			"PUT /v1/task HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\nTrailer: " + joinFieldNames(fieldCount, nameSuffix+",") +
 				"\r\n\r\n", 1300,
 		},
 		"streams": {preface + encodeStreams(200), 20},
