@@ -73,6 +73,35 @@ def write_file(path: str, text: str) -> None:
         file.write(text)
 
 
+def get_node_resource(operator_directory: str, url: str, timeout_s: float) -> bytes:
+    """Returns the body at url, or no bytes if the node does not answer within timeout_s."""
+    context = ssl.create_default_context(cafile=f"{operator_directory}/shared/ca.pem")
+    headers = {"Authorization": "Bearer " + read_file(f"{operator_directory}/admin-token").strip()}
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+    )
+    try:
+        return opener.open(urllib.request.Request(url, headers=headers), timeout=timeout_s).read()
+    except OSError:
+        return b""
+
+
+def parse_metrics(body: bytes) -> dict[str, float]:
+    pairs = (
+        line.rsplit(" ", 1)
+        for line in body.decode().splitlines()
+        if line.startswith(("acfl", "go_gc_duration"))
+        and not re.search("_bucket|^acfl_group_", line)
+    )
+    return {name: float(value) for name, value in pairs}
+
+
+def sample_process(pid: int) -> dict[str, Any]:
+    fields = read_file(f"/proc/{pid}/stat").split()
+    cpu_s = (int(fields[13]) + int(fields[14])) / 100
+    return {"pid": pid, "cpu_s": cpu_s, "rss_bytes": int(fields[23]) * 4096}
+
+
 class Cluster:
     def __init__(self, binary: str, work_directory: str, output_directory: str) -> None:
         self.binary, self.output_directory = binary, output_directory
@@ -160,20 +189,8 @@ class Cluster:
                 os.rmdir(path)
 
     def get_resource(self, node: int, path: str, timeout_s: float = 4) -> bytes:
-        context = ssl.create_default_context(cafile=f"{self.operator_directory}/shared/ca.pem")
-        headers = {
-            "Authorization": "Bearer " + read_file(f"{self.operator_directory}/admin-token").strip()
-        }
-        opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
-        )
-        try:
-            return opener.open(
-                urllib.request.Request(f"https://10.77.0.{node}:{PORT}{path}", headers=headers),
-                timeout=timeout_s,
-            ).read()
-        except OSError:
-            return b""
+        url = f"https://10.77.0.{node}:{PORT}{path}"
+        return get_node_resource(self.operator_directory, url, timeout_s)
 
     def sample_node(self, node: int) -> dict[str, Any] | None:
         process = self.processes.get(node)
@@ -181,7 +198,6 @@ class Cluster:
             return None
         if process.poll() is not None:
             return {"node": node, "time": time.time(), "exit_status": process.returncode}
-        fields = read_file(f"/proc/{process.pid}/stat").split()
         statistics = dict(
             line.split() for line in read_file(f"{self.cgroup}/{node}/cpu.stat").splitlines()
         )
@@ -197,26 +213,18 @@ class Cluster:
         sample = {
             "node": node,
             "time": time.time(),
-            "pid": process.pid,
-            "cpu_s": (int(fields[13]) + int(fields[14])) / 100,
-            "rss_bytes": int(fields[23]) * 4096,
+            **sample_process(process.pid),
             "throttled_s": int(statistics["nr_throttled"]) * CFS_PERIOD_US / 1e6,
             "received_bytes": int(link[0]),
             "sent_bytes": int(link[8]),
             "disk_bytes": shutil.disk_usage(f"{self.directory}/node-{node}").used,
         }
-        lines = self.get_resource(node, "/metrics").decode().splitlines()
-        pairs = (
-            line.rsplit(" ", 1)
-            for line in lines
-            if line.startswith(("acfl", "go_gc_duration"))
-            and not re.search("_bucket|^acfl_group_", line)
-        )
+        sample["metrics"] = parse_metrics(self.get_resource(node, "/metrics"))
         if node == 4:
             sample["groups"] = json.loads(self.get_resource(node, "/v1/groups") or "{}").get(
                 "groups", []
             )
-        return dict(sample, metrics={name: float(value) for name, value in pairs})
+        return sample
 
     def save_profiles(self, node: int, second: int) -> None:
         for name, path in [
