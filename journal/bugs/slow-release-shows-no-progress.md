@@ -1,10 +1,12 @@
-# A slow release shows no progress
+# A slow release showed no progress
 
-**Found by** CI: `TestSlowEpochThatProgressesIsNeitherRepeatedNorStalled` failed in 21 of 75 runs. **This is open.**
+**Found by** CI: `TestSlowEpochThatProgressesIsNeitherRepeatedNorStalled` failed in 21 of 75 runs.
 
-**Cause.** An owner reports progress after each seed. A release can read 16 candidates for the trunk in one step, which takes 8 s at the test's 0.5 s for each read.
-After 5 s without progress the leader cancels the attempt, and repeats it with a longer timeout. One run then stalled, and refused uploads.
+**Cause.** An owner reported progress after each seed. A release can read 16 candidates for the trunk in one step, which takes 8 s at the test's 0.5 s for each read.
+After 5 s without progress the leader cancelled the attempt, and repeated it with a longer timeout. Some runs then stalled, and refused uploads.
 
-**Test.** The test now lets no group release, and passed 240 of 240 runs. So it no longer covers this bug: removing its `MinReleaseClients` shows it again.
+**Fix.** Each read of a blob within a step is a unit of work, identified by the seed and the read's number. A repeated step repeats those numbers, so it is no progress.
 
-**Next step.** Count each distinct vector that a step reads as a unit of work.
+**Failed attempt.** Identifying a read by its blob left 8 of 40 runs failing: without a cache, a step reads the model that many relatives share once for each of them.
+
+**Test.** The same test, with its releases, failed 8 of 40 runs before, and passed 100 of 100 afterwards.

@@ -26,8 +26,8 @@ func runSlowEpoch(t *testing.T, observe func(c *testCluster, second int)) (failu
 		var registries []*prometheus.Registry
 		c.configureNodes(func(o *Options) {
 			registry := prometheus.NewRegistry()
-			// No group releases. A release can read 16 candidates in one step, which shows no progress until it ends.
-			o.Grouping.InitialSeeds, o.Grouping.MinReleaseClients = 128, updateCount+1
+			// A release can read 16 candidates in one step.
+			o.Grouping.InitialSeeds = 128
 			// No vector fits in the cache.
 			o.MemoryBytes, o.Registerer, registries = 1024, registry, append(registries, registry)
 			o.FS = errorfs.Wrap(o.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
