@@ -59,6 +59,8 @@ const (
 	// MetadataSharedStatistics is a JSON array in the body of PUT /v1/task. It names frozen running statistics
 	// that a new task averages instead, unless it is private.
 	MetadataSharedStatistics = "acfl_shared_statistics"
+	// MetadataTrackedStatistics is a JSON array in the same body. It names all running statistics that training updates.
+	MetadataTrackedStatistics = "acfl_tracked_statistics"
 )
 
 // Limits of the client protocol.
@@ -137,6 +139,9 @@ type Task struct {
 	Format string `json:"format,omitempty"`
 	// Graph describes the body of GET /v1/task/graph. It is nil if the task has no gradient graph.
 	Graph *File `json:"graph,omitempty"`
+	// NeedsLocalStatistics is set if the task freezes the running statistics of a layer that trains. A group's model
+	// then works only with statistics from the device's data, so a device without data deploys none.
+	NeedsLocalStatistics bool `json:"needs_local_statistics,omitempty"`
 }
 
 // MetadataFormat is the safetensors metadata key in which Hugging Face's libraries name a model's framework, such as "pt".

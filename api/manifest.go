@@ -37,6 +37,8 @@ type Manifest struct {
 	// UnpublishedLocales are the keys of Locales whose best group is not among Groups, nor is another of their language and script.
 	UnpublishedLocales []string     `json:"unpublished_locales,omitempty"`
 	Withdrawals        []Withdrawal `json:"withdrawals"`
+	// NeedsLocalStatistics is that of the Task.
+	NeedsLocalStatistics bool `json:"needs_local_statistics,omitempty"`
 
 	// Only a publisher reads the remaining fields.
 

@@ -35,6 +35,7 @@ paths:
       description: |
         The body is the initial model. A tensor `__signature_scale__.NAME` scales the gradient of NAME in signatures.
         The `__metadata__` key `acfl` holds a TaskOptions object as a JSON string.
+        The key `acfl_tracked_statistics` holds a JSON array of all running statistics that training updates.
         The key `acfl_shared_statistics` holds a JSON array of frozen running statistics that a new task averages instead,
         unless it is private or their initial values are out of range.
         The same task again gives 200, and a different one `task_conflict`.
@@ -798,6 +799,7 @@ components:
         metrics: {type: array, items: {type: string}, description: The names that a MetricsReport may have}
         format: {type: string, description: The safetensors metadata "format" of the initial model}
         graph: {$ref: "#/components/schemas/File"}
+        needs_local_statistics: {type: boolean, description: "Set if the task freezes the running statistics of a layer that trains. A device without data must then deploy no group's model"}
     File:
       type: object
       properties:

@@ -109,6 +109,12 @@ func (c *Client) decideModel(
 	reason := fmt.Sprintf("the %s model is the preferred one within 1%% of the lowest loss of %v", best.source, losses)
 	if convertIfFinite[float64](losses[selected]) == nil {
 		reason = "no model has a finite loss on the device's data, so the offer is not checked"
+		if assignment.Ticket == "" && c.cluster.task.Load().NeedsLocalStatistics {
+			reason = "the offer needs running statistics from the device's data, and the device has none"
+			if best, nextExcess = candidates[api.SourceInitial], max(excess, 1); c.state.Deployed != nil {
+				best = candidates[api.SourceIncumbent]
+			}
+		}
 	}
 	// The time stays in memory if the store fails, so that a full disk does not cause a download in every round.
 	c.state.RefreshedAt = c.options.Now().Unix()

@@ -258,8 +258,12 @@ func (s *selector) selectCandidate(ctx context.Context, manifest *api.Manifest) 
 		return nil, err
 	}
 	if math.IsInf(initialLoss, 1) {
+		if manifest.NeedsLocalStatistics {
+			// Only a model that the device has evaluated leaves Tried set.
+			return s.deployWithoutOffer(len(s.state.Tried) > 0)
+		}
 		if key := manifest.FindLocaleKey(s.options.Locale); slices.Contains(manifest.UnpublishedLocales, key) {
-			return s.keepOwnLanguage(manifest.Locales[key])
+			return s.deployWithoutOffer(s.incumbent != nil && slices.Contains(manifest.Locales[key], s.state.Incumbent.ID))
 		}
 		return s.deployUnchecked(ctx, candidates[0])
 	}
@@ -341,9 +345,9 @@ func (s *selector) deployUnchecked(ctx context.Context, group *api.PublishedGrou
 	return s.deployOffer(first)
 }
 
-// keepOwnLanguage is the choice of a device without data whose locale's group is unpublished. ids are that locale's groups.
-func (s *selector) keepOwnLanguage(ids []uint64) (*Selection, error) {
-	if s.state.Incumbent == nil || slices.Contains(ids, s.state.Incumbent.ID) {
+// deployWithoutOffer is the choice of a device without data that no candidate suits: the incumbent or the initial model.
+func (s *selector) deployWithoutOffer(keepsIncumbent bool) (*Selection, error) {
+	if s.state.Incumbent == nil || keepsIncumbent {
 		return s.getSelection(), nil
 	}
 	s.state.dropIncumbent()

@@ -74,6 +74,7 @@ var suites = map[string]struct {
 		"offline_round":        checkOfflineRound,
 		"held_out_data_only":   checkDeviceRuleWithoutTrainingData,
 		"diverged_model":       checkDivergedModel,
+		"local_statistics":     checkRoundWithLocalStatistics,
 	}},
 	"foreign_task": {nodeCount: 1, rowCount: 16, isSequential: true, scenarios: map[string]scenario{
 		"foreign_body":  checkForeignBody,

@@ -157,6 +157,31 @@ func checkDeviceRuleWithoutTrainingData(t *testing.T, d *device) {
 	}
 }
 
+// checkRoundWithLocalStatistics requires that a device without a signature and a loss takes no offer.
+func checkRoundWithLocalStatistics(_ *testing.T, d *device) {
+	g := newRegistry(d)
+	for index, step := range []struct {
+		isDeferred             bool
+		target, expectedOffset float64
+		expectedSource         string
+	}{{true, math.NaN(), 0, "initial"}, {true, 2, 2, "served"}, {true, math.NaN(), 2, "incumbent"}, {false, math.NaN(), 4, "served"}} {
+		g.offerModel(fmt.Sprint(index + 1))
+		d.injectPersistentFault(kindDownload, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+			reply := recordReply(r, node)
+			if r.URL.Path == "/v1/task" {
+				reply.Body = bytes.NewBufferString(strings.Replace(reply.Body.String(), "{", `{"needs_local_statistics":true,`, 1))
+				reply.Header().Del("Content-Length")
+			}
+			replayReply(reply)(w, r, node)
+		})
+		if step.isDeferred {
+			d.injectFaults(kindAsk, deferRequest(api.DeferralGroup))
+		}
+		g.setClockOffset(index * 2 * 86400)
+		g.requireDecision(step.expectedSource, step.expectedOffset, 0, step.target)
+	}
+}
+
 // checkDivergedModel requires that a stored model beyond the limit of an update opens again, and can be withdrawn.
 func checkDivergedModel(t *testing.T, d *device) {
 	g := newRegistry(d)

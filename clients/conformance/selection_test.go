@@ -21,6 +21,7 @@ func init() {
 		"withdrawal": checkWithdrawal, "no_data": checkSelectionWithoutData, "invalid_files": checkInvalidFiles,
 		"frozen_tensors": checkPublishedFrozenTensors, "other_language": checkOtherLanguage, "wrong_url": checkWrongURL,
 		"other_directory": checkOtherDirectory, "damaged_state": checkDamagedSelection, "unpublished_locale": checkUnpublishedLocale,
+		"local_statistics": checkSelectionWithLocalStatistics,
 	} {
 		suites["constant_model"].scenarios["selection_"+name] = func(_ *testing.T, d *device) { check(startStaticHost(d)) }
 	}
@@ -274,6 +275,23 @@ func checkUnpublishedLocale(h *staticHost) {
 	h.requireStoredModel("initial 0 0.00")
 	h.requireSelection("NaN", "initial 0 0.00 1")
 	h.requireSelection("1", "served 1 1.00 3")
+}
+
+// checkSelectionWithLocalStatistics requires that a device without data has only a model that it has evaluated.
+func checkSelectionWithLocalStatistics(h *staticHost) {
+	// The publisher of release 0.4.0 did not set the field.
+	h.publishModels(1)
+	h.requireSelection("NaN", "served 1 1.00 1")
+	h.manifest.NeedsLocalStatistics = true
+	h.publishModels(1)
+	h.requireSelection("NaN", "initial 0 0.00 1")
+	h.requireStoredModel("initial 0 0.00")
+	h.requireSelection("1", "served 1 1.00 2")
+	h.publishModels(2)
+	for range 2 {
+		h.requireSelection("NaN", "incumbent 1 1.00 1")
+	}
+	h.requireSelection("2", "served 1 2.00 3")
 }
 
 func checkInvalidFiles(h *staticHost) {

@@ -4,6 +4,7 @@ import hashlib
 import json
 import subprocess
 import threading
+from contextlib import closing
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
@@ -237,11 +238,24 @@ def test_redirect_of_a_static_host_is_not_rewritten(host):
     assert host.select_model() == ("served", 1, 9)
 
 
-@pytest.mark.xfail(raises=acfl.AcflError, strict=True, reason="a known issue of README.md")
 def test_state_with_a_damaged_header_is_replaced(host):
     host.publish_models({1: 9})
     host.select_model()
-    content = bytearray(host.state_file.read_bytes())
-    content[0] ^= 1
-    host.state_file.write_bytes(content)
+    content = host.state_file.read_bytes()
+    schema_offset = content.index(b"CREATE TABLE state")
+    for offset in (*range(100), *range(schema_offset - 20, schema_offset + 70)):
+        damaged = bytearray(content)
+        damaged[offset] ^= 1 << offset % 3
+        host.state_file.write_bytes(damaged)
+        host.publish_models({1: 10})
+        assert host.select_model() == ("served", 1, 10), f"offset {offset}"
+
+
+def test_unrecognized_state_file_is_renamed_and_a_locked_one_is_kept(host):
+    host.publish_models({1: 9})
+    host.state_file.write_text("the file of another program")
     assert host.select_model() == ("served", 1, 9)
+    assert host.state_file.with_name("state-damaged").read_text() == "the file of another program"
+    with closing(State(host.state_file)), pytest.raises(acfl.AcflError, match="locked"):
+        host.select_model()
+    assert host.load_value() == 9

@@ -1,5 +1,6 @@
-"""select_model in a task that freezes running statistics."""
+"""select_model and apply_device_rule in a task that freezes running statistics."""
 
+import json
 import subprocess
 from functools import partial
 
@@ -8,7 +9,13 @@ import pytest
 import acfl
 from acfl.torch import TorchLearner, encode_task
 from test_published import host as host
-from test_torch_deployed_tensors import compute_losses, create_batches, create_module, measure_loss
+from test_torch_deployed_tensors import (
+    assert_equal_models,
+    compute_losses,
+    create_batches,
+    create_module,
+    measure_loss,
+)
 
 BATCHES = create_batches(99, 3)
 
@@ -34,23 +41,54 @@ def published_host(host, executable, node_url, cluster):
     run_command("model", "publish", host.directory)
     served = acfl.Client(cluster, "reader", None).check_in(None).parameters
     initial_loss = measure_test_loss(cluster.get_reference().parameters)
-    # An AssertionError would pass as the expected failure.
-    if not 2 * learner.evaluate_all_data(served, {}) < initial_loss < measure_test_loss(served):
-        pytest.fail("the served model does not depend on the device's statistics")
+    assert 2 * learner.evaluate_all_data(served, {}) < initial_loss < measure_test_loss(served)
     return host
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue of README.md")
 def test_device_without_data_selects_no_model_with_frozen_statistics(published_host, cluster):
     model = acfl.select_model(published_host.url, published_host.state_file, lambda _: None)
     initial_loss = measure_test_loss(cluster.get_reference().parameters)
     assert measure_test_loss(model.parameters) <= 1.01 * initial_loss
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue of README.md")
 def test_device_with_data_selects_the_model_with_its_own_statistics(published_host, cluster):
     learner = TorchLearner(create_module(), compute_losses, BATCHES)
     evaluate = partial(learner.evaluate_all_data, config={})
     model = acfl.select_model(published_host.url, published_host.state_file, evaluate)
     initial_loss = measure_test_loss(cluster.get_reference().parameters)
     assert measure_test_loss(model.parameters) < 0.6 * initial_loss
+    assert_equal_models(
+        acfl.load_selected_model(published_host.state_file).parameters, model.parameters
+    )
+    # The device loses its data, and the manifest gets an untried group.
+    path = published_host.directory / "manifest.json"
+    manifest = json.loads(path.read_text())
+    manifest["groups"].append({"id": 99, "entry": "99", "model": manifest["initial"]})
+    manifest["locales"][""].insert(0, 99)
+    path.write_text(json.dumps(manifest))
+    for function in (lambda _: None, evaluate):
+        later = acfl.select_model(published_host.url, published_host.state_file, function)
+        assert later.source == "incumbent"
+        assert_equal_models(later.parameters, model.parameters)
+    manifest |= {"groups": [], "locales": {"": []}, "withdrawals": [{"after": "", "last": "z"}]}
+    path.write_text(json.dumps(manifest))
+    initial = acfl.select_model(published_host.url, published_host.state_file, evaluate).parameters
+    assert_equal_models(
+        {"mean": initial["1.running_mean"]}, {"mean": create_module()[1].running_mean.numpy()}
+    )
+
+
+@pytest.mark.usefixtures("published_host")
+def test_separate_steps_deploy_the_offer_only_with_the_statistics_of_the_device(cluster):
+    def deploy_model(batches):
+        learner = TorchLearner(create_module(), compute_losses, batches)
+        assignment = client.check_in(None, is_deciding=True)
+        evaluate = partial(learner.evaluate_all_data, config={})
+        return acfl.apply_device_rule(client, assignment, evaluate).parameters
+
+    client = acfl.Client(cluster, "device", None)
+    initial_loss = measure_test_loss(cluster.get_reference().parameters)
+    assert measure_test_loss(deploy_model([])) == initial_loss
+    model = deploy_model(BATCHES)
+    assert measure_test_loss(model) < 0.6 * initial_loss
+    assert_equal_models(client.load_deployment().parameters, model)

@@ -39,12 +39,13 @@ func (c *Coordinator) GetTask(ctx context.Context) (api.Task, error) {
 			MaxAbsoluteValue:      task.MaxAbsoluteValue,
 			TicketLifetimeSeconds: c.TicketLifetime.Seconds(),
 		},
-		ClientConfig:    state.Settings.ClientConfig,
-		SettingsVersion: state.View.Catalog.SettingsVersion,
-		Privacy:         state.Task.Privacy,
-		Metrics:         metric.ListNames(state.Settings.Metrics),
-		Format:          state.Task.Format,
-		Graph:           state.Task.GraphFile,
+		NeedsLocalStatistics: state.Task.NeedsLocalStatistics,
+		ClientConfig:         state.Settings.ClientConfig,
+		SettingsVersion:      state.View.Catalog.SettingsVersion,
+		Privacy:              state.Task.Privacy,
+		Metrics:              metric.ListNames(state.Settings.Metrics),
+		Format:               state.Task.Format,
+		Graph:                state.Task.GraphFile,
 	}, nil
 }
 

@@ -160,8 +160,9 @@ func (s *pass) beginManifest(ctx context.Context) (err error) {
 		FormatVersion: api.ManifestFormatVersion, TaskID: s.task.TaskID, Sequence: s.previous.Sequence, Tensors: s.task.Tensors,
 		Initial: s.previous.Initial, Frozen: s.previous.Frozen, Groups: append([]api.PublishedGroup{}, s.previous.Groups...),
 		Locales: s.previous.Locales, UnpublishedLocales: s.previous.UnpublishedLocales,
-		Withdrawals:    append([]api.Withdrawal{}, s.previous.Withdrawals...),
-		LatestVersions: map[uint64]uint64{}, ReplacedVersion: max(s.previous.ReplacedVersion, list.ReplacedVersion),
+		NeedsLocalStatistics: s.task.NeedsLocalStatistics,
+		Withdrawals:          append([]api.Withdrawal{}, s.previous.Withdrawals...),
+		LatestVersions:       map[uint64]uint64{}, ReplacedVersion: max(s.previous.ReplacedVersion, list.ReplacedVersion),
 	}
 	maps.Copy(s.next.LatestVersions, s.previous.LatestVersions)
 	// The cluster forgets old rollbacks, and in a restore those since the backup.

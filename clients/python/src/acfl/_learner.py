@@ -1,7 +1,7 @@
 """The interface of a device's model and data, and the calls that isolate its memory."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from contextvars import ContextVar
 from typing import Any
@@ -12,6 +12,7 @@ from acfl._external import ExternalTensors
 from acfl._parameters import isolate_parameters
 from acfl._report import Metrics
 from acfl._safetensors import convert_array
+from acfl._schema import TensorSchema, list_external_names
 from acfl._signature import Reference, Signature
 from acfl._task import Task
 
@@ -149,6 +150,16 @@ def adapt_model(learner: Learner, parameters: Parameters) -> Parameters:
     """Return parameters with the device's own running statistics."""
     buffers = resolve_delegate(learner, parameters)._estimate_buffers(parameters)
     return {**parameters, **buffers} if buffers else parameters
+
+
+def estimate_evaluator_buffers(
+    parameters: Parameters, schemas: Iterable[TensorSchema]
+) -> Parameters:
+    """Return the device's running statistics, if a learner that estimates them has evaluated."""
+    if (evaluator := (exact_evaluators.get() or {}).get(frozenset(parameters))) is None:
+        return {}
+    evaluator._external_names = list_external_names(schemas)
+    return evaluator._estimate_buffers(parameters)
 
 
 # A read-only flag would not replace these copies, because torch.from_numpy ignores it.

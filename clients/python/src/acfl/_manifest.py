@@ -65,6 +65,7 @@ class Manifest:
     successors: dict[int, int]
     locales: dict[str, list[Group]]
     unpublished_locales: list[str]
+    needs_local_statistics: bool
     withdrawals: list[tuple[str, str]]
 
     @classmethod
@@ -92,6 +93,7 @@ class Manifest:
             successors={int(key): int(item) for key, item in dict(document["successors"]).items()},
             locales={key: [groups[group] for group in ids] for key, ids in locales.items()},
             unpublished_locales=list(document.get("unpublished_locales", ())),
+            needs_local_statistics=document.get("needs_local_statistics", False),
             withdrawals=[
                 (str(item["after"]), str(item["last"])) for item in document["withdrawals"]
             ],

@@ -6,6 +6,8 @@ incumbent, whose fingerprints are their SHA-256, and these rows:
     manifest     the newest manifest that the device has seen
     base_url     the URL that has served it; release 0.4.0 did not store it
     incumbent    JSON of the incumbent's group, entry, sha256 and excess; absent without one
+    statistics   safetensors of the tensors that the device has estimated for one model, whose
+                 task_id and sha256 are its metadata
     tried        JSON list of the SHA-256 of the candidates of the last decision, and of the
                  decimal IDs of the groups of other locales that it or an earlier one has tried
 """
@@ -27,12 +29,12 @@ from acfl._encoding import Parameters
 from acfl._errors import AcflError
 from acfl._evaluation import EvaluateFunction, compute_loss
 from acfl._external import ExternalTensors, verify_external_tensors
-from acfl._learner import use_exact_models
+from acfl._learner import estimate_evaluator_buffers, use_exact_models
 from acfl._manifest import File, Group, Manifest
 from acfl._parameters import copy_parameters, share_large_arrays
-from acfl._safetensors import decode_tensors
+from acfl._safetensors import decode_tensors, encode_tensors
 from acfl._schema import decode_model
-from acfl._state import ChecksumError, State
+from acfl._state import ChecksumError, FormatError, State
 
 # The state file's client_id, which keeps a Client from opening it.
 _OWNER = "(select_model)"
@@ -63,6 +65,15 @@ class _Incumbent:
     excess: float = 1.0
 
 
+@dataclass(frozen=True)
+class _Evaluation:
+    """The loss of the published model with sha256 under the device's statistics."""
+
+    loss: float
+    sha256: str
+    statistics: Parameters
+
+
 @use_exact_models()
 def select_model(
     base_url: str,
@@ -83,6 +94,7 @@ def select_model(
         base_url: The URL of the published directory.
         state_file: The file that holds the choice. It must not be that of a Client.
         evaluate_all_data: Returns a model's mean loss on the device's data, or None without data.
+            If it calls a TorchLearner, the result has the running statistics of that one's data.
         locale: A language tag, such as "de-CH".
         external_tensors: The base model that the application ships, if the task needs one.
         max_candidates: The number of groups to try, the locale's first, apart from its own.
@@ -144,23 +156,39 @@ def _open_state(state_file: str | os.PathLike[str]) -> State:
                 raise AcflError(
                     f"state_file belongs to client {owner!r}; select_model needs its own"
                 )
-            for key in ("manifest", "base_url", "incumbent", "tried"):
+            for key in ("manifest", "base_url", "incumbent", "statistics", "tried"):
                 state.get_value(key)
             stack.pop_all()
         return state
     except ChecksumError:
         _logger.warning("discarding the damaged state_file %s", state_file)
-    with suppress(OSError):
-        os.truncate(state_file, 0)
+        with suppress(OSError):
+            os.truncate(state_file, 0)
+    except FormatError as error:
+        # Nothing shows that select_model has written this file, so its content is kept.
+        path = os.path.realpath(state_file)
+        _logger.warning("%s; renaming it to %s-damaged", error, path)
+        with suppress(OSError):
+            os.replace(path, f"{path}-damaged")
     return State(state_file)
 
 
 def _decide_model(
     store: "_Store", evaluate: EvaluateFunction, locale: str, max_candidates: int
 ) -> None:
-    def measure_loss(body: bytes) -> float:
-        loss = compute_loss(evaluate, store.decode_body(body))
+    def measure_loss(model: Parameters) -> float:
+        loss = compute_loss(evaluate, model)
         return loss if loss is not None and math.isfinite(loss) else math.inf
+
+    def evaluate_body(body: bytes, sha256: str) -> _Evaluation:
+        """Keep the model's statistics, unless a new estimate has a lower loss."""
+        statistics = store.get_statistics(sha256)
+        model = {**store.decode_body(body), **statistics}
+        loss = measure_loss(model)
+        estimate = estimate_evaluator_buffers(model, store.manifest.tensors)
+        if estimate and (adapted_loss := measure_loss({**model, **estimate})) < loss:
+            return _Evaluation(adapted_loss, sha256, estimate)
+        return _Evaluation(loss, sha256, statistics)
 
     incumbent = store.incumbent
     own_group = store.manifest.find_successor(incumbent.group) if incumbent else None
@@ -171,30 +199,52 @@ def _decide_model(
         return
     known = {*store.tried, incumbent.sha256 if incumbent else None}
     new_groups = [group for group in candidates if group.model.sha256 not in known]
-    losses: dict[ModelSource, float] = {"initial": measure_loss(store.bodies["initial"])}
-    if losses["initial"] == math.inf:
-        key, first = store.manifest.find_locale_key(locale), candidates[0]
-        if key not in store.manifest.unpublished_locales:
-            store.deploy_group(first, store.fetch_body("incumbent", first.model), 1, [])
-        elif incumbent and all(item.id != incumbent.group for item in store.manifest.locales[key]):
-            store.save_choice(None, [])
+    initial = evaluate_body(store.bodies["initial"], store.manifest.shared_files["initial"].sha256)
+    if initial.loss == math.inf:
+        _decide_without_data(store, locale, candidates[0])
         return
+    evaluations: dict[ModelSource, _Evaluation] = {"initial": initial}
     if incumbent is not None:
-        losses["incumbent"] = measure_loss(store.bodies["incumbent"])
+        evaluations["incumbent"] = evaluate_body(store.bodies["incumbent"], incumbent.sha256)
+    losses = {source: evaluation.loss for source, evaluation in evaluations.items()}
     offer: tuple[Group, bytes] | None = None
     for group in new_groups:
-        loss = measure_loss(body := store.fetch_body("incumbent", group.model))
+        body = store.fetch_body("incumbent", group.model)
+        evaluation = evaluate_body(body, group.model.sha256)
         # The device rule's tolerance would make a device alternate between two similar groups.
-        is_eligible = group.id == own_group or loss < losses.get("incumbent", math.inf)
-        if is_eligible and loss < losses.get("served", math.inf):
-            offer, losses["served"] = (group, body), loss
+        is_eligible = group.id == own_group or evaluation.loss < losses.get("incumbent", math.inf)
+        if is_eligible and evaluation.loss < losses.get("served", math.inf):
+            offer, losses["served"] = (group, body), evaluation.loss
+            evaluations["served"] = evaluation
     source, excess = select_source(losses, incumbent.excess if incumbent else 1.0)
+    store.stage_statistics(evaluations[source].sha256, evaluations[source].statistics)
     if offer is not None and source == "served":
         store.deploy_group(*offer, excess, tried)
     elif incumbent is not None and source == "incumbent":
         store.save_choice(replace(incumbent, excess=excess), tried)
     else:
         store.save_choice(None, tried)
+
+
+def _decide_without_data(store: "_Store", locale: str, first: Group) -> None:
+    manifest, incumbent = store.manifest, store.incumbent
+    if manifest.needs_local_statistics:
+        # Only a model that the device has evaluated leaves tried set.
+        keeps_incumbent = bool(store.tried)
+    elif (key := manifest.find_locale_key(locale)) in manifest.unpublished_locales:
+        keeps_incumbent = any(
+            incumbent and group.id == incumbent.group for group in manifest.locales[key]
+        )
+    else:
+        body = store.fetch_body("incumbent", first.model)
+        if incumbent is None or incumbent.sha256 != first.model.sha256:
+            # The vectors of a spectral norm need no data.
+            estimate = estimate_evaluator_buffers(store.decode_body(body), manifest.tensors)
+            store.stage_statistics(first.model.sha256, estimate)
+        store.deploy_group(first, body, 1, [])
+        return
+    if incumbent and not keeps_incumbent:
+        store.save_choice(None, [])
 
 
 class _Store:
@@ -210,6 +260,7 @@ class _Store:
         self._source: ModelSource = "incumbent"
         self._frozen: Parameters = {}
         self.base_url: str | None = state.get_value("base_url")
+        self._statistics_body: bytes | None = state.get_value("statistics")
         self.bodies: dict[str, bytes] = {}
         self.incumbent: _Incumbent | None = None
         self.tried: list[str] = json.loads(state.get_value("tried", "[]"))
@@ -257,6 +308,21 @@ class _Store:
         else:
             self.save_choice(None, [], files)
 
+    def get_statistics(self, sha256: str) -> Parameters:
+        """Return the device's tensors for the published model with sha256, if it has any."""
+        if self._statistics_body is None:
+            return {}
+        tensors, metadata = decode_tensors(self._statistics_body)
+        return tensors if metadata == self._describe_model(sha256) else {}
+
+    def stage_statistics(self, sha256: str, tensors: Parameters) -> None:
+        """Replace the device's tensors in the transaction of the next save_choice."""
+        metadata = self._describe_model(sha256)
+        self._statistics_body = encode_tensors(tensors, metadata) if tensors else None
+
+    def _describe_model(self, sha256: str) -> dict[str, str]:
+        return {"task_id": self.manifest.task_id, "sha256": sha256}
+
     def deploy_group(self, group: Group, body: bytes, excess: float, tried: list[str]) -> None:
         self.decode_body(body)
         is_new = self.incumbent is None or self.incumbent.sha256 != group.model.sha256
@@ -274,6 +340,7 @@ class _Store:
             "manifest": self.manifest.text,
             "base_url": self.base_url,
             "incumbent": json.dumps(asdict(incumbent)) if incumbent else None,
+            "statistics": self._statistics_body,
             "tried": json.dumps(tried),
         }
         rows = {
@@ -304,7 +371,8 @@ class _Store:
 
     def build_result(self) -> SelectedModel:
         body = self.bodies["incumbent" if self.incumbent else "initial"]
-        parameters = copy_parameters(self.decode_body(body))
+        sha256 = (self.incumbent or self.manifest.shared_files["initial"]).sha256
+        parameters = copy_parameters({**self.decode_body(body), **self.get_statistics(sha256)})
         if self.incumbent is None:
             return SelectedModel("initial", 0, parameters)
         return SelectedModel(self._source, self.incumbent.group, parameters)

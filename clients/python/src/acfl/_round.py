@@ -210,9 +210,10 @@ class _Round:
         return self._build_result(answer if answer.deferral else assignment, choice)
 
     def _select_candidate(self, selection: Selection) -> Deployment:
-        has_data = any(loss is not None for loss in selection.losses.values())
+        task = self._client.cluster.get_task()
         learner = resolve_delegate(self._learner, selection.initial.parameters)
-        if not has_data and learner._needs_data_for_statistics(self._client.cluster.get_task()):
+        # The learner's module also shows the layers that the task's definition does not declare.
+        if not selection.has_loss() and learner._needs_data_for_statistics(task):
             return selection.select_without_offer()
         return selection.select_candidate()
 

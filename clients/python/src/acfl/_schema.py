@@ -59,6 +59,11 @@ class TensorSchema:
         return values
 
 
+def list_external_names(schemas: Iterable[TensorSchema]) -> set[str]:
+    """Return the names and aliases of the tensors that the application ships."""
+    return {name for item in schemas if item.sha256 for name in (item.name, *item.aliases)}
+
+
 def decode_model(schemas: Iterable[TensorSchema], tensors: Parameters) -> Parameters:
     """Convert wire tensors to read-only parameters, with an entry for each alias too."""
     parameters = {}

@@ -1,6 +1,7 @@
 """The candidates of one check-in, and the durable choice among them."""
 
 import logging
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
@@ -12,7 +13,7 @@ from acfl._deployment import INITIAL_ENTRY, Deployment, copy_deployment
 from acfl._encoding import Parameters
 from acfl._errors import AcflError
 from acfl._evaluation import EvaluateFunction, LossCache
-from acfl._learner import use_exact_models
+from acfl._learner import estimate_evaluator_buffers, use_exact_models
 from acfl._parameters import are_models_equal
 
 AdaptFunction = Callable[[Parameters], Parameters]
@@ -30,7 +31,16 @@ def apply_device_rule(
     run_round does this itself. evaluate_all_data returns a model's mean loss on the device's
     training and held-out data, or None if it has none.
     """
-    selection = Selection(client, assignment, LossCache(evaluate_all_data), lambda model: model, {})
+
+    def adapt_model(model: Parameters) -> Parameters:
+        buffers = estimate_evaluator_buffers(model, assignment.task.tensors)
+        return {**model, **buffers} if buffers else model
+
+    # This evaluation shows whether evaluate_all_data calls a learner that estimates statistics.
+    losses = LossCache(evaluate_all_data)
+    losses.measure_loss(client._get_shared_reference().parameters)
+    selection = Selection(client, assignment, losses, adapt_model, {})
+    selection.add_candidate(selection.initial)
     return copy_deployment(selection.store_choice(selection.select_candidate()))
 
 
@@ -61,6 +71,7 @@ class Selection:
         local_tensors: Parameters,
     ) -> None:
         self._client = client
+        self._needs_loss = assignment.task.needs_local_statistics and assignment.signature is None
         self._all_data_losses = all_data_losses
         self._candidates: dict[ModelSource, Deployment] = {}
         self.losses: dict[ModelSource, float | None] = {}
@@ -89,7 +100,12 @@ class Selection:
         if other_loss is None or (loss is not None and not other_loss <= loss):
             self._candidates[candidate.source], self.losses[candidate.source] = candidate, loss
 
+    def has_loss(self) -> bool:
+        return any(loss is not None and math.isfinite(loss) for loss in self.losses.values())
+
     def select_candidate(self) -> Deployment:
+        if self._needs_loss and not self.has_loss():
+            return self.select_without_offer()
         source, excess = select_source(self.losses, self._excess)
         return replace(self._candidates[source], excess=excess)
 

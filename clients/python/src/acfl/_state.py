@@ -33,6 +33,7 @@ The empty file PATH-deleted-model stands for a deletion of the model that found 
 import json
 import logging
 import os
+import re
 import sqlite3
 import zlib
 from collections.abc import Collection, Iterable, Iterator, Mapping
@@ -51,6 +52,8 @@ _VALUE_BYTES_PER_JOURNAL_BYTE = 500
 _MODEL_KEYS = ("deployment.key", "incumbent.key")
 # The loss of these rows costs at most a request or a signature.
 HINT_KEYS = ("ask_after", "deferred_task", "refreshed_at", "initial_loss")
+# Python 3.10 does not expose SQLite's error codes.
+_ENVIRONMENT_ERROR_PATTERN = re.compile("lock|disk|unable to open|permission")
 _REPAIR_ADVICE = "delete it to continue without its pending update and local tensors"
 
 _logger = logging.getLogger("acfl")
@@ -58,6 +61,10 @@ _logger = logging.getLogger("acfl")
 
 class ChecksumError(AcflError):
     """A stored value or page differs from the one that was written."""
+
+
+class FormatError(AcflError):
+    """The file's header or schema is damaged, or is that of another program or a later release."""
 
 
 class State:
@@ -92,9 +99,7 @@ class State:
             self._initialize(page_bytes)
         except (sqlite3.Error, UnicodeDecodeError, AcflError) as error:
             self.close()
-            is_corrupt = isinstance(error, ChecksumError | UnicodeDecodeError)
-            error_type = ChecksumError if is_corrupt or "malformed" in str(error) else AcflError
-            raise error_type(f"cannot open state_file {path}: {error}") from error
+            raise _classify_open_error(error)(f"cannot open state_file {path}: {error}") from error
         if self._tombstone_path is not None and self._tombstone_path.exists():
             self._pending_values |= dict.fromkeys(_MODEL_KEYS)
 
@@ -129,6 +134,8 @@ class State:
             self._database.execute("ALTER TABLE state ADD COLUMN checksum")
             self._database.execute("UPDATE state SET checksum = compute_checksum(key, value)")
             self._database.execute("PRAGMA user_version = 2")
+        # This fails for a damaged name of a column.
+        self._database.execute("SELECT key, value, checksum FROM state LIMIT 0")
         self._database.commit()
 
     def close(self) -> None:
@@ -258,6 +265,13 @@ class State:
         except (OSError, sqlite3.Error) as error:
             self._is_synced = False
             raise AcflError(f"cannot write state_file {self._path}: {error}") from error
+
+
+def _classify_open_error(error: Exception) -> type[AcflError]:
+    """Return AcflError itself if the cause is not the file's content."""
+    if isinstance(error, ChecksumError | UnicodeDecodeError) or "malformed" in str(error):
+        return ChecksumError
+    return AcflError if _ENVIRONMENT_ERROR_PATTERN.search(str(error)) else FormatError
 
 
 def _get_sibling_path(path: str | os.PathLike[str] | None, suffix: str) -> Path | None:

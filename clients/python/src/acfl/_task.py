@@ -12,7 +12,7 @@ from acfl._encoding import Encoding, Parameters, encode_signature, encode_values
 from acfl._packing import MIN_PACKED_LENGTH, pack_unbiased
 from acfl._parameters import compute_delta
 from acfl._safetensors import Array, encode_tensors
-from acfl._schema import TensorSchema, decode_model
+from acfl._schema import TensorSchema, decode_model, list_external_names
 
 _MIN_PACKED_PARAMETER_COUNT = 500_000
 # Fits the four header entries of a packed tensor with the longest name.
@@ -31,6 +31,7 @@ class Task:
     settings_version: int
     metrics: tuple[str, ...] = ()
     graph_sha256: str | None = None
+    needs_local_statistics: bool = False
 
     @classmethod
     def from_json(cls, document: Mapping[str, Any]) -> "Task":
@@ -45,6 +46,7 @@ class Task:
             settings_version=document["settings_version"],
             metrics=tuple(document.get("metrics", ())),
             graph_sha256=document["graph"]["sha256"] if "graph" in document else None,
+            needs_local_statistics=document.get("needs_local_statistics", False),
         )
 
     def select_default_encoding(self) -> Encoding:
@@ -66,8 +68,7 @@ class Task:
 
     def list_external_names(self) -> set[str]:
         """Return the names and aliases of the tensors that the application ships."""
-        schemas = (schema for schema in self.tensors if schema.sha256)
-        return {name for schema in schemas for name in (schema.name, *schema.aliases)}
+        return list_external_names(self.tensors)
 
     def decode_model(self, tensors: Parameters) -> Parameters:
         """Convert wire tensors to read-only parameters, with an entry for each alias too."""

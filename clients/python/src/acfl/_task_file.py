@@ -27,6 +27,7 @@ def encode_task(
     shared_statistics: Collection[str] = (),
     external_tensors: Collection[str] = (),
     graph: bytes | None = None,
+    tracked_statistics: Collection[str] | None = None,
 ) -> bytes:
     """Return the task file for Cluster.create_task or the command `acfl task create`.
 
@@ -45,6 +46,9 @@ def encode_task(
         external_tensors: Names of frozen tensors that the application ships. The task has only
             their digests.
         graph: The gradient graph, from acfl.torch.export_graph.
+        tracked_statistics: The running statistics that training updates. If the task freezes one,
+            a device without data deploys no group's model. The default is each frozen variance
+            whose values are all 1.
 
     Raises:
         ValueError: The model has more than 33,554,432 trainable parameters.
@@ -95,4 +99,6 @@ def encode_task(
     metadata = {"acfl": json.dumps(options, allow_nan=False, sort_keys=True)}
     if shared_statistics:
         metadata["acfl_shared_statistics"] = json.dumps(sorted(shared_statistics))
+    if tracked_statistics is not None:
+        metadata["acfl_tracked_statistics"] = json.dumps(sorted(tracked_statistics))
     return encode_tensors(tensors, metadata)

@@ -111,7 +111,8 @@ def encode_task(
         buffers = {
             name for name, tensor in state.items() if not (tensor.requires_grad and tensor.numel())
         }
-        shared = {name for name in buffers if state[name] in statistics} - frozen - aliases.keys()
+        tracked = {name for name in buffers if state[name] in statistics} - aliases.keys()
+        shared = tracked - frozen
         derived = list_derived_buffers(list_training_layers(module))
         constants = {name for name in buffers - frozen if state[name] not in derived}
         external = match_names(
@@ -141,6 +142,7 @@ def encode_task(
         shared_statistics=shared,
         external_tensors=external,
         graph=graph,
+        tracked_statistics=tracked,
     )
 
 
@@ -148,8 +150,8 @@ class TorchLearner(BatchLearner):
     """Trains module on one device's data. After run_round, module holds the deployed model.
 
     Running statistics are estimated from training_batches whenever a model is evaluated or
-    loaded. run_round and fine_tune do so once for each new model, and return it with the result.
-    apply_device_rule and select_model evaluate each model with the statistics that it has.
+    loaded. run_round, fine_tune, apply_device_rule and select_model do so once for each new model,
+    and return them with the result.
     Signatures use the reference model's statistics, which keeps them linear in the data.
 
     Args:

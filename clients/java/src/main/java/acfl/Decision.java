@@ -38,6 +38,11 @@ final class Decision {
       addCandidate(ModelSource.HEAD, assignment.headModel, assignment.headers.headEntry());
     }
     applyRule();
+    boolean hasData = assignment.signature != null || Double.isFinite(losses.get(getSource()));
+    if (!hasData && assignment.getTask().needsLocalStatistics()) {
+      selection = new DeviceRule(incumbent == null ? ModelSource.INITIAL : ModelSource.INCUMBENT, incumbentExcess);
+      reason = "the offer needs running statistics from the device's data, and the device has none";
+    }
   }
 
   /** Replaces any earlier personal model by the one that learner has trained. */

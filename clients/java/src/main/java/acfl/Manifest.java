@@ -45,6 +45,7 @@ final class Manifest {
   // Has only the ID and the tensors.
   final Task task;
   final long sequence;
+  final boolean needsLocalStatistics;
   final File initial;
   // Null if the task has no frozen tensor to download.
   final File frozen;
@@ -61,6 +62,7 @@ final class Manifest {
           "the manifest has format_version %d, expected %d; upgrade the library", formatVersion, FORMAT_VERSION);
     }
     task = new Task(json.getField("task_id", String.class), TensorSchema.parseList(json), 0, 0, null, 0);
+    needsLocalStatistics = Task.parseNeedsLocalStatistics(json);
     sequence = json.getField("sequence", Long.class);
     initial = File.parseJson(json.getObject("initial"));
     frozen = FrozenTensors.requiresDownload(task) ? File.parseJson(json.getObject("frozen")) : null;

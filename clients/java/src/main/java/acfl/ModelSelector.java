@@ -165,6 +165,10 @@ public final class ModelSelector implements Closeable {
       Map<ModelSource, Double> losses = new EnumMap<>(ModelSource.class);
       losses.put(ModelSource.INITIAL, computeLoss(lossFunction, null, ModelSource.INITIAL));
       if (!Double.isFinite(losses.get(ModelSource.INITIAL))) {
+        if (manifest.needsLocalStatistics) {
+          // Only a model that the device has evaluated leaves tried set.
+          return deployModel(state.tried().isEmpty() ? state.replaceChoice(null, 1, state.tried()) : state, ModelSource.INCUMBENT);
+        }
         Manifest.Group first = candidates.groups().get(0);
         if (manifest.isUnpublished(locale)) {
           first = incumbent != null && manifest.listLocaleGroups(locale).contains(incumbent.id()) ? incumbent : null;

@@ -13,6 +13,8 @@ import java.util.Map;
  * @param clientConfig the operator's JSON value: a Map, List, String, Long, Double, Boolean or null
  * @param metrics the names that {@link Learner#computeMetrics} may return
  * @param graphSha256 the digest of {@link Client#getGraph}, or empty if the task has no graph
+ * @param needsLocalStatistics true if a group's model works only with running statistics from the
+ *     device's data, so that a device without data deploys none
  */
 public record Task(
     String id,
@@ -22,7 +24,8 @@ public record Task(
     Object clientConfig,
     long settingsVersion,
     List<String> metrics,
-    String graphSha256) {
+    String graphSha256,
+    boolean needsLocalStatistics) {
   // Fits the four header entries of a packed tensor with the longest name.
   private static final int MAX_HEADER_BYTES_PER_TENSOR = 8192;
 
@@ -39,6 +42,26 @@ public record Task(
         Collections.emptyList(), "");
   }
 
+  /** Creates a task that needs no local statistics. */
+  public Task(
+      String id,
+      List<TensorSchema> tensors,
+      int signatureSize,
+      double maxAbsoluteValue,
+      Object clientConfig,
+      long settingsVersion,
+      List<String> metrics,
+      String graphSha256) {
+    this(
+        id, tensors, signatureSize, maxAbsoluteValue, clientConfig, settingsVersion,
+        metrics, graphSha256, false);
+  }
+
+  /** Parses the field "needs_local_statistics" of a task or a manifest. */
+  static boolean parseNeedsLocalStatistics(JsonObject json) throws InvalidDataException {
+    return json.hasField("needs_local_statistics") && json.getField("needs_local_statistics", Boolean.class);
+  }
+
   static Task parseBody(ByteBuffer body) throws InvalidDataException {
     JsonObject json = Json.parseObject(body);
     return new Task(
@@ -49,7 +72,8 @@ public record Task(
         json.fields().get("client_config"),
         json.getField("settings_version", Long.class),
         json.hasField("metrics") ? json.getList("metrics", String.class) : Collections.emptyList(),
-        json.hasField("graph") ? json.getObject("graph").getField("sha256", String.class) : "");
+        json.hasField("graph") ? json.getObject("graph").getField("sha256", String.class) : "",
+        parseNeedsLocalStatistics(json));
   }
 
   /** Returns the tensors that a parameter map holds. */
