@@ -1082,13 +1082,22 @@ components:
       properties:
         tasks: {type: array, items: {$ref: "#/components/schemas/TaskSummary"}}
         max_task_count: {type: integer}
-        cluster_id: {type: string}
+        deleted_series:
+          type: object
+          description: By name, the backup series of the last tasks that this cluster has deleted
+          additionalProperties: {type: array, items: {$ref: "#/components/schemas/BackupSeries"}}
+    BackupSeries:
+      type: object
+      properties:
+        task_id: {type: string}
+        origin_id: {type: string}
     TaskSummary:
       type: object
       properties:
         name: {type: string}
         task_id: {type: string, description: Empty until the task has a model}
         origin_id: {type: string, description: "Random, and kept by a restore; absent if release 0.4.0 or an earlier one created the task"}
+        continued_series: {type: array, items: {$ref: "#/components/schemas/BackupSeries"}, description: The other tasks whose backups have replaced this one}
         version: {type: integer}
         accepted_update_count: {type: integer}
         client_count: {type: integer}

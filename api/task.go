@@ -45,7 +45,8 @@ func FormatTaskURLs(clusterURLs []string, name string) []string {
 type TaskList struct {
 	Tasks        []TaskSummary `json:"tasks"`
 	MaxTaskCount int           `json:"max_task_count"`
-	ClusterID    string        `json:"cluster_id"`
+	// DeletedSeries has, by name, the backup series of the last tasks that this cluster has deleted.
+	DeletedSeries map[string][]BackupSeries `json:"deleted_series,omitempty"`
 }
 
 // TaskSummary holds the values of Status that belong to one task.
@@ -60,7 +61,22 @@ type TaskSummary struct {
 	ClientCount         uint64 `json:"client_count"`
 	GroupCount          int    `json:"group_count"`
 	StalledEpoch        uint64 `json:"stalled_epoch,omitempty"`
+	// ContinuedSeries are those of the other tasks whose backups have replaced this one.
+	ContinuedSeries []BackupSeries `json:"continued_series,omitempty"`
 	Succession
+}
+
+// BackupSeries identifies the backups of one task and of its restores, among those of other tasks that have had its name.
+// A default task of release 0.4.0 has the ID of its model, which another cluster can repeat.
+type BackupSeries struct {
+	TaskID string `json:"task_id"`
+	// OriginID is that of TaskSummary.
+	OriginID string `json:"origin_id,omitempty"`
+}
+
+// ListBackupSeries returns the task's own series, and then those that it continues.
+func (t TaskSummary) ListBackupSeries() []BackupSeries {
+	return append([]BackupSeries{{t.TaskID, t.OriginID}}, t.ContinuedSeries...)
 }
 
 // Quota limits what one task may use of all nodes together. Zero means no limit.

@@ -122,9 +122,9 @@ func (f *backupFlags) writeBackups(call operatorCall) (result backupResult, _ er
 		return result, err
 	}
 	var names []string
-	series := map[string]repository.Series{}
+	series := map[string][]repository.Series{}
 	for _, task := range tasks {
-		series[task.Name] = repository.Series{TaskID: task.TaskID, OriginID: task.OriginID}
+		series[task.Name] = task.ListBackupSeries()
 		if task.TaskID != "" && f.hasAllTasks {
 			names = append(names, task.Name)
 		} else if task.TaskID != "" && task.Name != call.getTaskName() {
@@ -151,16 +151,15 @@ func (f *backupFlags) writeBackups(call operatorCall) (result backupResult, _ er
 	}
 	f.repeatWithFreedSpace(call, outcomes, series)
 	var failures []error
-	isCompleteByName := map[string]bool{}
 	for index, outcome := range outcomes {
-		if isCompleteByName[names[index]] = outcome.ID != ""; outcome.err != nil {
+		if outcome.err != nil {
 			failures = append(failures, fmt.Errorf("task %s: %w", names[index], outcome.err))
 		}
 		if outcome.Task = names[index]; outcome.ID != "" || len(outcome.DeletedIDs) > 0 {
 			result.Backups = append(result.Backups, outcome.keptBackup)
 		}
 	}
-	if err := repository.WriteInventory(call.ctx, store, isCompleteByName, call.admin.ListTasks); err != nil {
+	if err := writeInventory(call, store, outcomes); err != nil {
 		failures = append(failures, fmt.Errorf("record the list of tasks: %w", err))
 	}
 	if len(failures) > 0 && len(result.Backups) > 0 {
@@ -176,8 +175,16 @@ type backupOutcome struct {
 	err        error
 }
 
+func writeInventory(call operatorCall, store objectstore.Store, outcomes []backupOutcome) error {
+	changes := map[string]repository.Change{}
+	for _, outcome := range outcomes {
+		changes[outcome.repository.Task] = repository.Change{HasNewBackup: outcome.ID != "", DeletedIDs: outcome.DeletedIDs}
+	}
+	return repository.WriteInventory(call.ctx, store, changes, call.admin.ListTasks)
+}
+
 // repeatWithFreedSpace applies --keep to the tasks whose backups the destination did not store, and then repeats those.
-func (f *backupFlags) repeatWithFreedSpace(call operatorCall, outcomes []backupOutcome, series map[string]repository.Series) {
+func (f *backupFlags) repeatWithFreedSpace(call operatorCall, outcomes []backupOutcome, series map[string][]repository.Series) {
 	var repeated []*backupOutcome
 	for index := range outcomes {
 		if outcome := &outcomes[index]; f.keepCount > 0 && errors.Is(outcome.err, repository.ErrNotStored) {
@@ -188,18 +195,23 @@ func (f *backupFlags) repeatWithFreedSpace(call operatorCall, outcomes []backupO
 			}
 		}
 	}
+	// No manifest announces these deletions, so they would read as losses if the command were interrupted.
+	if len(repeated) > 0 {
+		// The command's last write of the inventory reports a lasting failure.
+		_ = writeInventory(call, repeated[0].repository.Store, outcomes)
+	}
 	for _, outcome := range repeated {
 		f.addBackup(call, outcome)
 	}
 }
 
 // writeWithFailover follows an interrupted run with another, which a ready node serves and which reuses the stored chunks.
-func writeWithFailover(call operatorCall, admin *client.Admin, backups repository.Repository) (repository.Result, error) {
+func (f *backupFlags) writeWithFailover(call operatorCall, admin *client.Admin, backups repository.Repository) (repository.Result, error) {
 	var writtenByteCount int64
 	for runCount := 1; ; runCount++ {
 		result, err := backups.WriteBackup(call.ctx, func(ctx context.Context, knownDigests blob.Manifest, output io.Writer) error {
 			return admin.BackupIncrementally(ctx, knownDigests, output)
-		})
+		}, f.keepCount)
 		result.WrittenByteCount += writtenByteCount
 		if !errors.Is(err, client.ErrBackupInterrupted) || runCount == maxBackupRunCount {
 			return result, err
@@ -215,7 +227,7 @@ func writeWithFailover(call operatorCall, admin *client.Admin, backups repositor
 
 func (f *backupFlags) addBackup(call operatorCall, outcome *backupOutcome) {
 	outcome.err = call.useTask(outcome.repository.Task, func(admin *client.Admin) error {
-		result, err := writeWithFailover(call, admin, outcome.repository)
+		result, err := f.writeWithFailover(call, admin, outcome.repository)
 		if errors.Is(err, repository.ErrNotStored) {
 			return fmt.Errorf("%w; the destination needs space for one backup more than --keep", err)
 		} else if err != nil {
@@ -223,7 +235,7 @@ func (f *backupFlags) addBackup(call operatorCall, outcome *backupOutcome) {
 		}
 		var deletedIDs []string
 		if f.keepCount > 0 {
-			deletedIDs, err = outcome.repository.Prune(call.ctx, result.Series, f.keepCount, result.ContinuedSeries...)
+			deletedIDs, err = outcome.repository.Prune(call.ctx, result.AllSeries, f.keepCount)
 		}
 		outcome.keptBackup = keptBackup{result, append(outcome.DeletedIDs, deletedIDs...)}
 		if err = errors.Join(err, recordVerifiedBackup(call.ctx, admin, result.Time)); err != nil {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func (c *testCluster) createNamedTask(name string) {
@@ -216,21 +215,43 @@ func TestVerificationReportsLossOfEarlierBackup(t *testing.T) {
 		require.NoError(t, os.Remove(filepath.Join(destination, "default", "backups", id+suffix)))
 	}
 	_, err := executeCommand(t, "backups", destination, "--verify")
-	require.True(xfail.Mark(t), err != nil, "the verification passes without backup %s", id)
+	require.ErrorContains(t, err, id+" of task default is lost")
+
+	// A command ends between its deletions and its write of the inventory.
+	c.requireOutput("Verified", "backup", "--to", destination)
+	path := filepath.Join(destination, "acfl.inventory")
+	outdated := require.Value(os.ReadFile(path))
+	c.requireOutput("Deleted", "backup", "--to", destination, "--keep", 2)
+	writeTestFile(t, path, outdated)
+	requireBackupCount(t, destination, 2)
 }
 
-// No cluster records the names of its deleted tasks.
 func TestTaskDeletedBeforeFirstBackupOfRestoredClusterStaysDeleted(t *testing.T) {
 	t.Parallel()
-	first, second, destination := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil), t.TempDir()
-	first.createTask()
-	first.createNamedTask("trial")
-	first.requireOutput("Verified", "backup", "--all-tasks", "--to", destination)
-	second.requireOutput("restored", "restore", "--all-tasks", "--from", destination)
-	second.requireOutput("deleted", "task", "delete", "trial", "--yes")
-	second.requireOutput("Verified", "backup", "--all-tasks", "--to", destination)
-	result := queryCluster[restoreResult](second, "restore", "--all-tasks", "--from", destination, "--replace", "--yes")
-	require.True(xfail.Mark(t), len(result.SkippedTasks) == 1, "the restore has skipped %v, expected trial", result.SkippedTasks)
+	for _, hasInventory := range []bool{true, false} {
+		first, second, destination := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil), t.TempDir()
+		first.createTask()
+		for _, name := range []string{"restored", "replaced", "awaited"} {
+			first.createNamedTask(name)
+		}
+		first.requireOutput("Verified", "backup", "--all-tasks", "--to", destination)
+		if !hasInventory {
+			require.NoError(t, os.Remove(filepath.Join(destination, "acfl.inventory")))
+		}
+		// The deletion of another task with the name, or of a copy under another name, is not that of the task awaited.
+		for _, name := range []string{"replaced", "awaited", "copy"} {
+			second.createNamedTask(name)
+		}
+		second.requireOutput("restored", "restore", "--from", destination, "--task", "restored")
+		second.requireOutput("restored", "restore", "--from", destination, "--task", "replaced", "--replace", "--yes")
+		second.requireOutput("restored", "restore", "--from", destination, "--task", "copy", "--from-task", "awaited", "--replace", "--yes")
+		for _, name := range []string{"restored", "replaced", "awaited", "copy"} {
+			second.requireOutput("deleted", "task", "delete", name, "--yes")
+		}
+		second.requireOutput("No task", "backup", "--all-tasks", "--to", destination)
+		second.requireOutput("Skipped", "restore", "--all-tasks", "--from", destination)
+		second.requireTaskNames("awaited", "default")
+	}
 }
 
 func TestKeepDeletesTheBackupsThatReplacedARecreatedTask(t *testing.T) {

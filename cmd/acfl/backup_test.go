@@ -104,6 +104,43 @@ func startS3Server(t *testing.T, accessKey, secretKey string) *url.URL {
 	return address
 }
 
+func TestLowerKeepFreesAFullDestinationAfterAReplacement(t *testing.T) {
+	t.Parallel()
+	const accessKey, secretKey, destination = "test-access", "test-secret", "s3://backups/acfl"
+	proxy := httputil.NewSingleHostReverseProxy(startS3Server(t, accessKey, secretKey))
+	var isFull atomic.Bool
+	front := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut && isFull.Load() {
+			http.Error(writer, "<Error><Code>QuotaExceeded</Code></Error>", http.StatusForbidden)
+			return
+		}
+		if request.Method == http.MethodDelete && strings.HasSuffix(request.URL.Path, ".manifest") {
+			isFull.Store(false)
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	defer front.Close()
+	runCommand := func(arguments ...string) string {
+		command := exec.CommandContext(t.Context(), require.Value(os.Executable()), arguments...)
+		command.Env = []string{runMainVariable + "=1", objectstore.EndpointVariable + "=" + front.URL,
+			objectstore.AccessKeyVariable + "=" + accessKey, objectstore.SecretKeyVariable + "=" + secretKey}
+		output, err := command.CombinedOutput()
+		require.True(t, err == nil, "%v printed %q", arguments, output)
+		return string(output)
+	}
+	lost, replaced := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil)
+	lost.createTask()
+	for range 2 {
+		runCommand("backup", "--to", destination, "--operator-dir", lost.GetOperatorDirectory())
+	}
+	replaced.createTask()
+	runCommand("restore", "--from", destination, "--replace", "--yes", "--operator-dir", replaced.GetOperatorDirectory())
+	isFull.Store(true)
+	runCommand("backup", "--to", destination, "--keep", "1", "--operator-dir", replaced.GetOperatorDirectory())
+	listing := runCommand("backups", destination, "--verify")
+	require.True(t, strings.Count(listing, "default") == 1, "the destination has %q, expected 1 backup", listing)
+}
+
 func TestS3BackupSurvivesInterruptedUploads(t *testing.T) {
 	t.Parallel()
 	const accessKey, secretKey, destination = "test-access", "test-secret", "s3://backups/cluster one/"

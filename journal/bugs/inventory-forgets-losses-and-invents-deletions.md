@@ -14,6 +14,4 @@
 
 **Cost.** `restore --all-tasks` again restores a task that was deleted under 0.4.0. Omitting a live task is the worse error.
 
-**Open.** `task_deleted_after_restore_returns.py`: a cluster does not remember a task that it restored and deleted before its first backup, so a later restore recreates it (`TestTaskDeletedBeforeFirstBackupOfRestoredClusterStaysDeleted`). That needs a record of deleted tasks in the ledger.
-
-`verify_misses_earlier_backup.py` is open too (`TestVerificationReportsLossOfEarlierBackup`). Reporting every recorded ID that is missing would fail an intact destination after concurrent or interrupted pruning, which takes no lock. A deletion would have to be recorded before it happens.
+Two further finds are in [a deleted task returned](deleted-task-returns-in-restore.md) and [an earlier backup's loss](verification-misses-earlier-backup.md).

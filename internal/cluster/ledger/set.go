@@ -136,7 +136,7 @@ func (s *Set) addTask(store kv.Store, task *ledgerpb.NamedTask) error {
 	}
 	s.replaceList(store, &ledgerpb.TaskList{
 		Tasks: append(slices.Clone(s.list.Tasks), task), LastNumber: task.Number,
-		MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes,
+		MaxDeletedCounter: s.list.MaxDeletedCounter, SpentTimes: s.list.SpentTimes, DeletedSeries: s.list.DeletedSeries,
 	})
 	s.named[task.Number] = New()
 	if view.HasFormat6() {
@@ -162,6 +162,9 @@ func (s *Set) deleteTask(store kv.Store, deletion *ledgerpb.DeleteTask) error {
 	list.MaxDeletedCounter = max(list.MaxDeletedCounter, deleted.view.Catalog.GetVersion(), deleted.view.Catalog.GetNextSeedId())
 	if deleted.view.IsPrivate() {
 		list.SpentTimes = addSpentTime(s.list, &deleted.view)
+	}
+	if deleted.view.HasFormat6() {
+		list.DeletedSeries = addDeletedSeries(s.list.DeletedSeries, deleted.view.Control.Task)
 	}
 	s.replaceList(store, list)
 	delete(s.named, deletion.Number)

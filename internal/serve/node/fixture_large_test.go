@@ -128,7 +128,7 @@ func writeLargeFixture(t *testing.T, directory string) {
 	destination := t.TempDir()
 	require.Value(openRepository(destination).WriteBackup(c.ctx, func(ctx context.Context, _ blob.Manifest, output io.Writer) error {
 		return c.getCoordinator(1).WriteBackup(ctx, output)
-	}))
+	}, 0))
 
 	manifest.HeldReceipt = c.uploadLargeUpdate(releasedUpdateCount)
 	time.Sleep((ledger.StampWindow + 5) * heldEpochInterval)

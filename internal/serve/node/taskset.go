@@ -111,17 +111,28 @@ func (n *Node) readTasks(ctx context.Context) ([]*runningTask, error) {
 // ListTasks describes every task.
 func (n *Node) ListTasks(ctx context.Context) (api.TaskList, error) {
 	tasks, err := n.readTasks(ctx)
-	list := api.TaskList{MaxTaskCount: ledger.MaxTaskCount, ClusterID: n.options.ClusterID}
+	list := api.TaskList{MaxTaskCount: ledger.MaxTaskCount, DeletedSeries: map[string][]api.BackupSeries{}}
+	records, _ := n.ledger.GetTaskList()
+	for _, deleted := range records.GetDeletedSeries() {
+		list.DeletedSeries[deleted.Name] = append(list.DeletedSeries[deleted.Name], convertSeries(deleted.Series))
+	}
 	for _, task := range tasks {
-		status := task.coordinator.GetStatus()
-		list.Tasks = append(list.Tasks, api.TaskSummary{
+		status, record := task.coordinator.GetStatus(), task.coordinator.Ledger.GetView().Control.Task
+		summary := api.TaskSummary{
 			Name: task.Name, TaskID: status.TaskID, Version: status.Version, AcceptedUpdateCount: status.AcceptedUpdateCount,
 			ClientCount: status.ClientCount, GroupCount: status.GroupCount,
-			StalledEpoch: status.StalledEpoch, Succession: status.Succession,
-			OriginID: task.coordinator.Ledger.GetView().Control.Task.GetOriginId(),
-		})
+			StalledEpoch: status.StalledEpoch, Succession: status.Succession, OriginID: record.GetOriginId(),
+		}
+		for _, series := range record.GetContinuedSeries() {
+			summary.ContinuedSeries = append(summary.ContinuedSeries, convertSeries(series))
+		}
+		list.Tasks = append(list.Tasks, summary)
 	}
 	return list, err
+}
+
+func convertSeries(series *ledgerpb.BackupSeries) api.BackupSeries {
+	return api.BackupSeries{TaskID: series.GetTaskId(), OriginID: series.GetOriginId()}
 }
 
 // ListClientTasks returns the tasks that a client with those attributes may train for.

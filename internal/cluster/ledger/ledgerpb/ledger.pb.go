@@ -70,7 +70,7 @@ func (x ChangeClient_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeClient_Action.Descriptor instead.
 func (ChangeClient_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26, 0}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Command is the body of a Raft entry. Applying a command a second time changes nothing.
@@ -676,7 +676,9 @@ type TaskList struct {
 	// The highest version or next seed ID of a deleted task. A restore continues above it.
 	MaxDeletedCounter uint64 `protobuf:"varint,3,opt,name=max_deleted_counter,json=maxDeletedCounter,proto3" json:"max_deleted_counter,omitempty"`
 	// Oldest first.
-	SpentTimes    []*SpentTime `protobuf:"bytes,4,rep,name=spent_times,json=spentTimes,proto3" json:"spent_times,omitempty"`
+	SpentTimes []*SpentTime `protobuf:"bytes,4,rep,name=spent_times,json=spentTimes,proto3" json:"spent_times,omitempty"`
+	// From format 6 on, the series of the last deleted tasks, oldest first.
+	DeletedSeries []*DeletedSeries `protobuf:"bytes,240,rep,name=deleted_series,json=deletedSeries,proto3" json:"deleted_series,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +741,66 @@ func (x *TaskList) GetSpentTimes() []*SpentTime {
 	return nil
 }
 
+func (x *TaskList) GetDeletedSeries() []*DeletedSeries {
+	if x != nil {
+		return x.DeletedSeries
+	}
+	return nil
+}
+
+// DeletedSeries lets a backup command tell a deleted task from one that still awaits its restore.
+type DeletedSeries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Series        *BackupSeries          `protobuf:"bytes,2,opt,name=series,proto3" json:"series,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletedSeries) Reset() {
+	*x = DeletedSeries{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletedSeries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletedSeries) ProtoMessage() {}
+
+func (x *DeletedSeries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletedSeries.ProtoReflect.Descriptor instead.
+func (*DeletedSeries) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DeletedSeries) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeletedSeries) GetSeries() *BackupSeries {
+	if x != nil {
+		return x.Series
+	}
+	return nil
+}
+
 // SpentTime keeps a restore from reopening the windows of a deleted private task, which a flush can advance beyond the wall time.
 type SpentTime struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -752,7 +814,7 @@ type SpentTime struct {
 
 func (x *SpentTime) Reset() {
 	*x = SpentTime{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +826,7 @@ func (x *SpentTime) String() string {
 func (*SpentTime) ProtoMessage() {}
 
 func (x *SpentTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +839,7 @@ func (x *SpentTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpentTime.ProtoReflect.Descriptor instead.
 func (*SpentTime) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SpentTime) GetName() string {
@@ -812,7 +874,7 @@ type NamedTask struct {
 
 func (x *NamedTask) Reset() {
 	*x = NamedTask{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +886,7 @@ func (x *NamedTask) String() string {
 func (*NamedTask) ProtoMessage() {}
 
 func (x *NamedTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +899,7 @@ func (x *NamedTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedTask.ProtoReflect.Descriptor instead.
 func (*NamedTask) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NamedTask) GetNumber() uint64 {
@@ -866,7 +928,7 @@ type DeleteTask struct {
 
 func (x *DeleteTask) Reset() {
 	*x = DeleteTask{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +940,7 @@ func (x *DeleteTask) String() string {
 func (*DeleteTask) ProtoMessage() {}
 
 func (x *DeleteTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +953,7 @@ func (x *DeleteTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTask.ProtoReflect.Descriptor instead.
 func (*DeleteTask) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteTask) GetNumber() uint64 {
@@ -927,7 +989,7 @@ type CreateTask struct {
 
 func (x *CreateTask) Reset() {
 	*x = CreateTask{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1001,7 @@ func (x *CreateTask) String() string {
 func (*CreateTask) ProtoMessage() {}
 
 func (x *CreateTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1014,7 @@ func (x *CreateTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTask.ProtoReflect.Descriptor instead.
 func (*CreateTask) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateTask) GetGeneration() uint64 {
@@ -1037,7 +1099,7 @@ type ReplaceTask struct {
 
 func (x *ReplaceTask) Reset() {
 	*x = ReplaceTask{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1111,7 @@ func (x *ReplaceTask) String() string {
 func (*ReplaceTask) ProtoMessage() {}
 
 func (x *ReplaceTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1124,7 @@ func (x *ReplaceTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceTask.ProtoReflect.Descriptor instead.
 func (*ReplaceTask) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplaceTask) GetGeneration() uint64 {
@@ -1198,7 +1260,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1272,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1285,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Task) GetId() string {
@@ -1342,7 +1404,7 @@ type BackupSeries struct {
 
 func (x *BackupSeries) Reset() {
 	*x = BackupSeries{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1416,7 @@ func (x *BackupSeries) String() string {
 func (*BackupSeries) ProtoMessage() {}
 
 func (x *BackupSeries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1429,7 @@ func (x *BackupSeries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSeries.ProtoReflect.Descriptor instead.
 func (*BackupSeries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackupSeries) GetTaskId() string {
@@ -1395,7 +1457,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1469,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1482,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexRange) GetAfter() uint64 {
@@ -1450,7 +1512,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1524,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1537,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Restore) GetBackupVersion() uint64 {
@@ -1515,7 +1577,7 @@ type Windows struct {
 
 func (x *Windows) Reset() {
 	*x = Windows{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1589,7 @@ func (x *Windows) String() string {
 func (*Windows) ProtoMessage() {}
 
 func (x *Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1602,7 @@ func (x *Windows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Windows.ProtoReflect.Descriptor instead.
 func (*Windows) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Windows) GetDurationMilliseconds() uint64 {
@@ -1587,7 +1649,7 @@ type AcceptBatch struct {
 
 func (x *AcceptBatch) Reset() {
 	*x = AcceptBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1661,7 @@ func (x *AcceptBatch) String() string {
 func (*AcceptBatch) ProtoMessage() {}
 
 func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1674,7 @@ func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptBatch.ProtoReflect.Descriptor instead.
 func (*AcceptBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcceptBatch) GetAccepts() []*Accept {
@@ -1645,7 +1707,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1719,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1732,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Accept) GetUpdate() *Update {
@@ -1741,7 +1803,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1815,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1828,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Observation) GetClient() *Client {
@@ -1827,7 +1889,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1901,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1914,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Update) GetClient() []byte {
@@ -2022,7 +2084,7 @@ type UpdateBatch struct {
 
 func (x *UpdateBatch) Reset() {
 	*x = UpdateBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2096,7 @@ func (x *UpdateBatch) String() string {
 func (*UpdateBatch) ProtoMessage() {}
 
 func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2109,7 @@ func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBatch.ProtoReflect.Descriptor instead.
 func (*UpdateBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UpdateBatch) GetEpoch() uint64 {
@@ -2091,7 +2153,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2165,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2178,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Report) GetClient() []byte {
@@ -2210,7 +2272,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2284,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2297,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -2310,7 +2372,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2384,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2397,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Publish) GetEpoch() uint64 {
@@ -2422,7 +2484,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2496,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2509,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Tally) GetGroup() uint64 {
@@ -2496,7 +2558,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2570,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2583,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Operation) GetId() []byte {
@@ -2573,7 +2635,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2647,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2660,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Outcome) GetOperationId() []byte {
@@ -2642,7 +2704,7 @@ type ChangeClient struct {
 
 func (x *ChangeClient) Reset() {
 	*x = ChangeClient{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2716,7 @@ func (x *ChangeClient) String() string {
 func (*ChangeClient) ProtoMessage() {}
 
 func (x *ChangeClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2729,7 @@ func (x *ChangeClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClient.ProtoReflect.Descriptor instead.
 func (*ChangeClient) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeClient) GetOperationId() []byte {
@@ -2711,7 +2773,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2785,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2798,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Import) GetNamespace() uint32 {
@@ -2792,7 +2854,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2866,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2879,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Retention) GetId() uint32 {
@@ -2903,7 +2965,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +2977,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +2990,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SealRequest) GetEpoch() uint64 {
@@ -2963,7 +3025,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3037,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3050,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Advance) GetId() []byte {
@@ -3015,7 +3077,7 @@ type RestartEpoch struct {
 
 func (x *RestartEpoch) Reset() {
 	*x = RestartEpoch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3089,7 @@ func (x *RestartEpoch) String() string {
 func (*RestartEpoch) ProtoMessage() {}
 
 func (x *RestartEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3102,7 @@ func (x *RestartEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartEpoch.ProtoReflect.Descriptor instead.
 func (*RestartEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RestartEpoch) GetStamp() uint64 {
@@ -3060,7 +3122,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3134,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3147,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -3134,7 +3196,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3208,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3221,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -3278,7 +3340,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3352,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3365,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Erasure) GetClient() []byte {
@@ -3357,7 +3419,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3431,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3444,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -3515,7 +3577,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3589,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3602,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Repair) GetLastEpoch() uint64 {
@@ -3568,7 +3630,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3642,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3655,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -3677,7 +3739,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3751,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3764,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -3795,7 +3857,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +3869,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +3882,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -3993,7 +4055,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4067,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4080,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Base) GetEtag() string {
@@ -4072,7 +4134,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4084,7 +4146,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4159,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Entry) GetId() *EntryID {
@@ -4153,7 +4215,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4227,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4240,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EntryID) GetGroup() uint64 {
@@ -4212,7 +4274,7 @@ type FormerEntry struct {
 
 func (x *FormerEntry) Reset() {
 	*x = FormerEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4286,7 @@ func (x *FormerEntry) String() string {
 func (*FormerEntry) ProtoMessage() {}
 
 func (x *FormerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4237,7 +4299,7 @@ func (x *FormerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerEntry.ProtoReflect.Descriptor instead.
 func (*FormerEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FormerEntry) GetModel() []byte {
@@ -4264,7 +4326,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4276,7 +4338,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4289,7 +4351,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Withdrawal) GetAfter() *EntryID {
@@ -4320,7 +4382,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4332,7 +4394,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4345,7 +4407,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NamedVector) GetName() string {
@@ -4395,7 +4457,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4469,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4482,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{46}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -4498,7 +4560,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4510,7 +4572,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4523,7 +4585,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{47}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -4634,7 +4696,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +4708,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4659,7 +4721,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{48}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -4793,14 +4855,18 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fMigratedTask\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
 	"\acontrol\x18\x02 \x01(\v2\x14.acfl.ledger.ControlR\acontrol\x12.\n" +
-	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\"\xc2\x01\n" +
+	"\acatalog\x18\x03 \x01(\v2\x14.acfl.ledger.CatalogR\acatalog\"\x86\x02\n" +
 	"\bTaskList\x12,\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x16.acfl.ledger.NamedTaskR\x05tasks\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
 	"lastNumber\x12.\n" +
 	"\x13max_deleted_counter\x18\x03 \x01(\x04R\x11maxDeletedCounter\x127\n" +
 	"\vspent_times\x18\x04 \x03(\v2\x16.acfl.ledger.SpentTimeR\n" +
-	"spentTimes\"h\n" +
+	"spentTimes\x12B\n" +
+	"\x0edeleted_series\x18\xf0\x01 \x03(\v2\x1a.acfl.ledger.DeletedSeriesR\rdeletedSeries\"V\n" +
+	"\rDeletedSeries\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
+	"\x06series\x18\x02 \x01(\v2\x19.acfl.ledger.BackupSeriesR\x06series\"h\n" +
 	"\tSpentTime\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rdefinition_id\x18\x02 \x01(\tR\fdefinitionId\x12\"\n" +
@@ -5207,7 +5273,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -5215,142 +5281,145 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Migration)(nil),        // 3: acfl.ledger.Migration
 	(*MigratedTask)(nil),     // 4: acfl.ledger.MigratedTask
 	(*TaskList)(nil),         // 5: acfl.ledger.TaskList
-	(*SpentTime)(nil),        // 6: acfl.ledger.SpentTime
-	(*NamedTask)(nil),        // 7: acfl.ledger.NamedTask
-	(*DeleteTask)(nil),       // 8: acfl.ledger.DeleteTask
-	(*CreateTask)(nil),       // 9: acfl.ledger.CreateTask
-	(*ReplaceTask)(nil),      // 10: acfl.ledger.ReplaceTask
-	(*Task)(nil),             // 11: acfl.ledger.Task
-	(*BackupSeries)(nil),     // 12: acfl.ledger.BackupSeries
-	(*IndexRange)(nil),       // 13: acfl.ledger.IndexRange
-	(*Restore)(nil),          // 14: acfl.ledger.Restore
-	(*Windows)(nil),          // 15: acfl.ledger.Windows
-	(*AcceptBatch)(nil),      // 16: acfl.ledger.AcceptBatch
-	(*Accept)(nil),           // 17: acfl.ledger.Accept
-	(*Observation)(nil),      // 18: acfl.ledger.Observation
-	(*Update)(nil),           // 19: acfl.ledger.Update
-	(*UpdateBatch)(nil),      // 20: acfl.ledger.UpdateBatch
-	(*Report)(nil),           // 21: acfl.ledger.Report
-	(*Seal)(nil),             // 22: acfl.ledger.Seal
-	(*Publish)(nil),          // 23: acfl.ledger.Publish
-	(*Tally)(nil),            // 24: acfl.ledger.Tally
-	(*Operation)(nil),        // 25: acfl.ledger.Operation
-	(*Outcome)(nil),          // 26: acfl.ledger.Outcome
-	(*ChangeClient)(nil),     // 27: acfl.ledger.ChangeClient
-	(*Import)(nil),           // 28: acfl.ledger.Import
-	(*Retention)(nil),        // 29: acfl.ledger.Retention
-	(*SealRequest)(nil),      // 30: acfl.ledger.SealRequest
-	(*Advance)(nil),          // 31: acfl.ledger.Advance
-	(*RestartEpoch)(nil),     // 32: acfl.ledger.RestartEpoch
-	(*ClientEntry)(nil),      // 33: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 34: acfl.ledger.Client
-	(*Erasure)(nil),          // 35: acfl.ledger.Erasure
-	(*Control)(nil),          // 36: acfl.ledger.Control
-	(*Repair)(nil),           // 37: acfl.ledger.Repair
-	(*Counters)(nil),         // 38: acfl.ledger.Counters
-	(*Catalog)(nil),          // 39: acfl.ledger.Catalog
-	(*Seed)(nil),             // 40: acfl.ledger.Seed
-	(*Base)(nil),             // 41: acfl.ledger.Base
-	(*Entry)(nil),            // 42: acfl.ledger.Entry
-	(*EntryID)(nil),          // 43: acfl.ledger.EntryID
-	(*FormerEntry)(nil),      // 44: acfl.ledger.FormerEntry
-	(*Withdrawal)(nil),       // 45: acfl.ledger.Withdrawal
-	(*NamedVector)(nil),      // 46: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 47: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 48: acfl.ledger.Event
-	(*GroupSample)(nil),      // 49: acfl.ledger.GroupSample
-	nil,                      // 50: acfl.ledger.CreateTask.FirstOmittedEpochsEntry
-	nil,                      // 51: acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
-	nil,                      // 52: acfl.ledger.Retention.FirstOmittedEpochsEntry
+	(*DeletedSeries)(nil),    // 6: acfl.ledger.DeletedSeries
+	(*SpentTime)(nil),        // 7: acfl.ledger.SpentTime
+	(*NamedTask)(nil),        // 8: acfl.ledger.NamedTask
+	(*DeleteTask)(nil),       // 9: acfl.ledger.DeleteTask
+	(*CreateTask)(nil),       // 10: acfl.ledger.CreateTask
+	(*ReplaceTask)(nil),      // 11: acfl.ledger.ReplaceTask
+	(*Task)(nil),             // 12: acfl.ledger.Task
+	(*BackupSeries)(nil),     // 13: acfl.ledger.BackupSeries
+	(*IndexRange)(nil),       // 14: acfl.ledger.IndexRange
+	(*Restore)(nil),          // 15: acfl.ledger.Restore
+	(*Windows)(nil),          // 16: acfl.ledger.Windows
+	(*AcceptBatch)(nil),      // 17: acfl.ledger.AcceptBatch
+	(*Accept)(nil),           // 18: acfl.ledger.Accept
+	(*Observation)(nil),      // 19: acfl.ledger.Observation
+	(*Update)(nil),           // 20: acfl.ledger.Update
+	(*UpdateBatch)(nil),      // 21: acfl.ledger.UpdateBatch
+	(*Report)(nil),           // 22: acfl.ledger.Report
+	(*Seal)(nil),             // 23: acfl.ledger.Seal
+	(*Publish)(nil),          // 24: acfl.ledger.Publish
+	(*Tally)(nil),            // 25: acfl.ledger.Tally
+	(*Operation)(nil),        // 26: acfl.ledger.Operation
+	(*Outcome)(nil),          // 27: acfl.ledger.Outcome
+	(*ChangeClient)(nil),     // 28: acfl.ledger.ChangeClient
+	(*Import)(nil),           // 29: acfl.ledger.Import
+	(*Retention)(nil),        // 30: acfl.ledger.Retention
+	(*SealRequest)(nil),      // 31: acfl.ledger.SealRequest
+	(*Advance)(nil),          // 32: acfl.ledger.Advance
+	(*RestartEpoch)(nil),     // 33: acfl.ledger.RestartEpoch
+	(*ClientEntry)(nil),      // 34: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 35: acfl.ledger.Client
+	(*Erasure)(nil),          // 36: acfl.ledger.Erasure
+	(*Control)(nil),          // 37: acfl.ledger.Control
+	(*Repair)(nil),           // 38: acfl.ledger.Repair
+	(*Counters)(nil),         // 39: acfl.ledger.Counters
+	(*Catalog)(nil),          // 40: acfl.ledger.Catalog
+	(*Seed)(nil),             // 41: acfl.ledger.Seed
+	(*Base)(nil),             // 42: acfl.ledger.Base
+	(*Entry)(nil),            // 43: acfl.ledger.Entry
+	(*EntryID)(nil),          // 44: acfl.ledger.EntryID
+	(*FormerEntry)(nil),      // 45: acfl.ledger.FormerEntry
+	(*Withdrawal)(nil),       // 46: acfl.ledger.Withdrawal
+	(*NamedVector)(nil),      // 47: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 48: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 49: acfl.ledger.Event
+	(*GroupSample)(nil),      // 50: acfl.ledger.GroupSample
+	nil,                      // 51: acfl.ledger.CreateTask.FirstOmittedEpochsEntry
+	nil,                      // 52: acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
+	nil,                      // 53: acfl.ledger.Retention.FirstOmittedEpochsEntry
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	9,  // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
-	16, // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
-	22, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
-	23, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
-	25, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
-	27, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
-	28, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
-	21, // 7: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
+	10, // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
+	17, // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
+	23, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
+	24, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
+	26, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
+	28, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
+	29, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
+	22, // 7: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
 	2,  // 8: acfl.ledger.Command.part:type_name -> acfl.ledger.Part
-	7,  // 9: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
-	8,  // 10: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
+	8,  // 9: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
+	9,  // 10: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
 	2,  // 11: acfl.ledger.Command.migration_part:type_name -> acfl.ledger.Part
-	30, // 12: acfl.ledger.Command.request_seal:type_name -> acfl.ledger.SealRequest
-	31, // 13: acfl.ledger.Command.submit_advance:type_name -> acfl.ledger.Advance
-	32, // 14: acfl.ledger.Command.restart_epoch:type_name -> acfl.ledger.RestartEpoch
-	29, // 15: acfl.ledger.Command.add_retention:type_name -> acfl.ledger.Retention
-	29, // 16: acfl.ledger.Command.delete_retention:type_name -> acfl.ledger.Retention
-	10, // 17: acfl.ledger.Command.replace_task:type_name -> acfl.ledger.ReplaceTask
+	31, // 12: acfl.ledger.Command.request_seal:type_name -> acfl.ledger.SealRequest
+	32, // 13: acfl.ledger.Command.submit_advance:type_name -> acfl.ledger.Advance
+	33, // 14: acfl.ledger.Command.restart_epoch:type_name -> acfl.ledger.RestartEpoch
+	30, // 15: acfl.ledger.Command.add_retention:type_name -> acfl.ledger.Retention
+	30, // 16: acfl.ledger.Command.delete_retention:type_name -> acfl.ledger.Retention
+	11, // 17: acfl.ledger.Command.replace_task:type_name -> acfl.ledger.ReplaceTask
 	4,  // 18: acfl.ledger.Migration.tasks:type_name -> acfl.ledger.MigratedTask
-	36, // 19: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
-	39, // 20: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
-	7,  // 21: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
-	6,  // 22: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
-	11, // 23: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	39, // 24: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	38, // 25: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	48, // 26: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	50, // 27: acfl.ledger.CreateTask.first_omitted_epochs:type_name -> acfl.ledger.CreateTask.FirstOmittedEpochsEntry
-	39, // 28: acfl.ledger.ReplaceTask.catalog:type_name -> acfl.ledger.Catalog
-	48, // 29: acfl.ledger.ReplaceTask.event:type_name -> acfl.ledger.Event
-	33, // 30: acfl.ledger.ReplaceTask.clients:type_name -> acfl.ledger.ClientEntry
-	13, // 31: acfl.ledger.ReplaceTask.removed_ranges:type_name -> acfl.ledger.IndexRange
-	51, // 32: acfl.ledger.ReplaceTask.first_omitted_epochs:type_name -> acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
-	49, // 33: acfl.ledger.ReplaceTask.samples:type_name -> acfl.ledger.GroupSample
-	12, // 34: acfl.ledger.ReplaceTask.continued_series:type_name -> acfl.ledger.BackupSeries
-	15, // 35: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	14, // 36: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
-	13, // 37: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
-	12, // 38: acfl.ledger.Task.continued_series:type_name -> acfl.ledger.BackupSeries
-	17, // 39: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	19, // 40: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	18, // 41: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	34, // 42: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	34, // 43: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
-	19, // 44: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	26, // 45: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
-	40, // 46: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	24, // 47: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	48, // 48: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	26, // 49: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	49, // 50: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 51: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	33, // 52: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	48, // 53: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	49, // 54: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	38, // 55: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
-	52, // 56: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
-	34, // 57: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	11, // 58: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	22, // 59: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	25, // 60: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	35, // 61: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	25, // 62: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	29, // 63: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
-	30, // 64: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
-	31, // 65: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
-	37, // 66: acfl.ledger.Control.pending_repair:type_name -> acfl.ledger.Repair
-	40, // 67: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	47, // 68: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	46, // 69: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	42, // 70: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
-	44, // 71: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
-	45, // 72: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
-	41, // 73: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
-	43, // 74: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
-	42, // 75: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
-	43, // 76: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
-	43, // 77: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
-	40, // 78: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	40, // 79: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	42, // 80: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
-	48, // 81: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	37, // 19: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
+	40, // 20: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
+	8,  // 21: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
+	7,  // 22: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
+	6,  // 23: acfl.ledger.TaskList.deleted_series:type_name -> acfl.ledger.DeletedSeries
+	13, // 24: acfl.ledger.DeletedSeries.series:type_name -> acfl.ledger.BackupSeries
+	12, // 25: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
+	40, // 26: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	39, // 27: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	49, // 28: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	51, // 29: acfl.ledger.CreateTask.first_omitted_epochs:type_name -> acfl.ledger.CreateTask.FirstOmittedEpochsEntry
+	40, // 30: acfl.ledger.ReplaceTask.catalog:type_name -> acfl.ledger.Catalog
+	49, // 31: acfl.ledger.ReplaceTask.event:type_name -> acfl.ledger.Event
+	34, // 32: acfl.ledger.ReplaceTask.clients:type_name -> acfl.ledger.ClientEntry
+	14, // 33: acfl.ledger.ReplaceTask.removed_ranges:type_name -> acfl.ledger.IndexRange
+	52, // 34: acfl.ledger.ReplaceTask.first_omitted_epochs:type_name -> acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
+	50, // 35: acfl.ledger.ReplaceTask.samples:type_name -> acfl.ledger.GroupSample
+	13, // 36: acfl.ledger.ReplaceTask.continued_series:type_name -> acfl.ledger.BackupSeries
+	16, // 37: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	15, // 38: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	14, // 39: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
+	13, // 40: acfl.ledger.Task.continued_series:type_name -> acfl.ledger.BackupSeries
+	18, // 41: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	20, // 42: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	19, // 43: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	35, // 44: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	35, // 45: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
+	20, // 46: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	27, // 47: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
+	41, // 48: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	25, // 49: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	49, // 50: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	27, // 51: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	50, // 52: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 53: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	34, // 54: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	49, // 55: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	50, // 56: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	39, // 57: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
+	53, // 58: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
+	35, // 59: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	12, // 60: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	23, // 61: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	26, // 62: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	36, // 63: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	26, // 64: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	30, // 65: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
+	31, // 66: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
+	32, // 67: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
+	38, // 68: acfl.ledger.Control.pending_repair:type_name -> acfl.ledger.Repair
+	41, // 69: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	48, // 70: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	47, // 71: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	43, // 72: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
+	45, // 73: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
+	46, // 74: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
+	42, // 75: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
+	44, // 76: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
+	43, // 77: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
+	44, // 78: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
+	44, // 79: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
+	41, // 80: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	41, // 81: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	43, // 82: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
+	49, // 83: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -5381,16 +5450,16 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_UpgradeFormat)(nil),
 		(*Command_CompleteRepair)(nil),
 	}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

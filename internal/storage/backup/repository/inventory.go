@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,9 +25,8 @@ type inventory struct {
 }
 
 type inventoryEntry struct {
-	// Series is that of the live task in the cluster with ClusterID. It is zero if the task was deleted.
+	// Series is that of the live task. It is zero if the task was deleted.
 	Series    Series   `json:"series,omitzero"`
-	ClusterID string   `json:"cluster_id"`
 	BackupIDs []string `json:"backup_ids"`
 }
 
@@ -111,9 +111,7 @@ func (c Contents) classifyTask(ctx context.Context, task *TaskBackups) {
 	latestID, recordedID := getLast(task.IDs), getLast(entry.BackupIDs)
 	isRecorded = isRecorded && latestID <= recordedID
 	for _, id := range entry.BackupIDs {
-		// A backup is deleted only after a later one is complete, and its marker first.
-		hasMarker := slices.ContainsFunc(task.runs, func(listed run) bool { return listed.id == id && listed.hasMarker })
-		if !slices.Contains(task.IDs, id) && (hasMarker || id > latestID) {
+		if !slices.Contains(task.IDs, id) && !task.isPrunable(ctx, id, recordedID) {
 			task.LostIDs = append(task.LostIDs, id)
 		}
 	}
@@ -145,6 +143,24 @@ func (c Contents) classifyTask(ctx context.Context, task *TaskBackups) {
 	}
 }
 
+// isPrunable reports whether a deletion explains the absence of the backup id from an inventory that ends at recordedID.
+//
+// A deletion removes the marker first, and follows a later backup whose manifest announces it.
+func (t *TaskBackups) isPrunable(ctx context.Context, id, recordedID string) bool {
+	if slices.ContainsFunc(t.runs, func(listed run) bool { return listed.id == id && listed.hasMarker }) {
+		return false
+	}
+	first, _ := slices.BinarySearch(t.IDs, id)
+	for index, laterID := range t.IDs[first:] {
+		// An unreadable manifest is reported by itself, or has just been deleted.
+		m, err := t.readManifest(ctx, laterID+manifestSuffix)
+		if err != nil || m.KeepCount == nil && laterID > recordedID || m.KeepCount != nil && 0 < *m.KeepCount && *m.KeepCount <= index+1 {
+			return true
+		}
+	}
+	return false
+}
+
 func getLast(ids []string) string {
 	if len(ids) == 0 {
 		return ""
@@ -152,11 +168,17 @@ func getLast(ids []string) string {
 	return ids[len(ids)-1]
 }
 
-// WriteInventory records which tasks of the store are live, and that those in isCompleteByName should have a backup.
-// A true value says that this command has completed one.
+// Change is what a command has done to the backups of one task.
+type Change struct {
+	HasNewBackup bool
+	// DeletedIDs are sorted.
+	DeletedIDs []string
+}
+
+// WriteInventory records which tasks of the store are live, and that those in changes should have a backup.
 // It calls listTasks after it has read the store, so a new task does not count as deleted.
 func WriteInventory(
-	ctx context.Context, store objectstore.Store, isCompleteByName map[string]bool,
+	ctx context.Context, store objectstore.Store, changes map[string]Change,
 	listTasks func(context.Context) (api.TaskList, error),
 ) error {
 	contents, err := ReadContents(ctx, store)
@@ -166,24 +188,24 @@ func WriteInventory(
 	list, err := listTasks(ctx)
 	// A new, empty cluster says nothing about the tasks of an earlier one.
 	hasModel := func(task api.TaskSummary) bool { return task.TaskID != "" }
-	if err != nil || contents.inventory.Tasks == nil && !slices.ContainsFunc(list.Tasks, hasModel) {
+	if err != nil || contents.inventory.Tasks == nil && !slices.ContainsFunc(list.Tasks, hasModel) && len(list.DeletedSeries) == 0 {
 		return err
 	}
 	next, liveSeries := inventory{formatVersion, map[string]inventoryEntry{}}, map[string]Series{}
 	for _, live := range list.Tasks {
 		if hasModel(live) {
-			liveSeries[live.Name] = Series{live.TaskID, live.OriginID}
-			if _, isRequested := isCompleteByName[live.Name]; isRequested {
-				next.Tasks[live.Name] = inventoryEntry{Series: liveSeries[live.Name], ClusterID: list.ClusterID}
+			liveSeries[live.Name] = live.ListBackupSeries()[0]
+			if _, isRequested := changes[live.Name]; isRequested {
+				next.Tasks[live.Name] = inventoryEntry{Series: liveSeries[live.Name]}
 			}
 		}
 	}
 	for _, task := range contents.Tasks {
 		entry, isRecorded := contents.inventory.Tasks[task.Task]
 		series, isLive := liveSeries[task.Task]
-		// Only the cluster that is known to have had a task can have deleted it. Another may still await its restore.
-		if isLive || entry.ClusterID == list.ClusterID && entry.ClusterID != "" {
-			entry.Series, entry.ClusterID = series, list.ClusterID
+		// A task that the cluster lacks and has not deleted may still await its restore.
+		if isLive || slices.Contains(list.DeletedSeries[task.Task], cmp.Or(entry.Series, task.Latest.Series)) {
+			entry.Series = series
 		} else if !isRecorded {
 			continue
 		}
@@ -192,11 +214,12 @@ func WriteInventory(
 		case isDeleted && len(task.runs) == 0:
 			continue
 		// The ID of a new backup exceeds only those that exist, so it can be below a lost one.
-		case isDeleted || isCompleteByName[task.Task]:
+		case isDeleted || changes[task.Task].HasNewBackup:
 			entry.BackupIDs = task.IDs
 		default:
-			// A loss stays on record until the task has a later backup.
-			entry.BackupIDs = slices.Sorted(slices.Values(slices.Concat(task.IDs, task.LostIDs)))
+			// A loss stays on record until the task has a later backup, or a deletion has passed it.
+			lostIDs := slices.DeleteFunc(task.LostIDs, func(id string) bool { return id <= getLast(changes[task.Task].DeletedIDs) })
+			entry.BackupIDs = slices.Sorted(slices.Values(slices.Concat(task.IDs, lostIDs)))
 		}
 		next.Tasks[task.Task] = entry
 	}

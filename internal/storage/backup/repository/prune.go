@@ -10,15 +10,15 @@ import (
 )
 
 // Prune deletes the runs that precede the last keepCount complete ones of series, except the backups of other series.
-// The backups of continuedSeries count as those of series. It then deletes every object without a pin.
-func (r Repository) Prune(ctx context.Context, series Series, keepCount int, continuedSeries ...Series) (deletedIDs []string, _ error) {
-	return r.prune(ctx, append([]Series{series}, continuedSeries...), keepCount, false)
+// It then deletes every object without a pin.
+func (r Repository) Prune(ctx context.Context, series []Series, keepCount int) (deletedIDs []string, _ error) {
+	return r.prune(ctx, series, keepCount, false)
 }
 
 // FreeSpace is Prune after ErrNotStored. It also deletes every incomplete run, which fails if it is still writing.
 // No new backup is known to be intact, so a backup counts towards keepCount only once all its objects are verified.
-func (r Repository) FreeSpace(ctx context.Context, series Series, keepCount int) (deletedIDs []string, _ error) {
-	return r.prune(ctx, []Series{series}, keepCount, true)
+func (r Repository) FreeSpace(ctx context.Context, series []Series, keepCount int) (deletedIDs []string, _ error) {
+	return r.prune(ctx, series, keepCount, true)
 }
 
 func (r Repository) prune(ctx context.Context, series []Series, keepCount int, isFull bool) (deletedIDs []string, _ error) {

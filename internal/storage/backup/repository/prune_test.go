@@ -47,32 +47,32 @@ func TestFreeSpaceDeletesFailedRunsAndKeepsAnIntactBackup(t *testing.T) {
 	store := newMemoryStore()
 	var ids []string
 	for version := range uint64(3) {
-		ids = append(ids, require.Value(store.getRepository().WriteBackup(t.Context(), newLargeTask(version).writeBackup)).ID)
+		ids = append(ids, require.Value(store.getRepository().WriteBackup(t.Context(), newLargeTask(version).writeBackup, 0)).ID)
 	}
 	r := Repository{limitedStore{store, store.countBytes() + 35_000}, api.DefaultTaskName}
-	_, err := r.WriteBackup(t.Context(), newLargeTask(3).writeBackup)
+	_, err := r.WriteBackup(t.Context(), newLargeTask(3).writeBackup, 0)
 	require.ErrorIs(t, err, ErrNotStored)
 
 	store.objects[store.findKey("version 2")][0] ^= 1
-	deletedIDs := require.Value(r.FreeSpace(t.Context(), Series{}, 1))
+	deletedIDs := require.Value(r.FreeSpace(t.Context(), []Series{{}}, 1))
 	require.True(t, slices.Equal(deletedIDs, ids[:1]), "%v are deleted, expected the first of %v", deletedIDs, ids)
 	require.NoError(t, checkBackup(r, ids[1], newLargeTask(1)))
 	require.True(t, store.findKey("version 3") == "", "the failed run has left an object")
-	require.Value(r.WriteBackup(t.Context(), newLargeTask(4).writeBackup))
+	require.Value(r.WriteBackup(t.Context(), newLargeTask(4).writeBackup, 0))
 }
 
 func TestPruningKeepsOtherSeriesAndBackupsWithoutAMarker(t *testing.T) {
 	store, tasks := newMemoryStore(), map[string]testTask{}
-	r, live := store.getRepository(), Series{"task", "origin"}
+	r, live := store.getRepository(), Series{TaskID: "task", OriginID: "origin"}
 	var ids []string
-	for version, series := range []Series{live, {"task", ""}, {"other", "origin"}, live, live, live} {
+	for version, series := range []Series{live, {TaskID: "task"}, {TaskID: "other", OriginID: "origin"}, live, live, live} {
 		task := newLargeTask(uint64(version))
 		task.series = series
-		id := require.Value(r.WriteBackup(t.Context(), task.writeBackup)).ID
+		id := require.Value(r.WriteBackup(t.Context(), task.writeBackup, 0)).ID
 		ids, tasks[id] = append(ids, id), task
 	}
 	delete(store.objects, r.getRunKey(ids[4]+markerSuffix))
-	require.Value(r.Prune(t.Context(), live, 2))
+	require.Value(r.Prune(t.Context(), []Series{live}, 2))
 	keptIDs := require.Value(r.ListBackupIDs(t.Context()))
 	require.True(t, slices.Equal(keptIDs, ids[1:]), "%v are kept, expected %v", keptIDs, ids[1:])
 	for _, id := range keptIDs {

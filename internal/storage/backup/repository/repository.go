@@ -40,6 +40,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/storage/objectstore"
@@ -74,13 +75,8 @@ type Repository struct {
 	Task  string
 }
 
-// Series identifies the backups of one task and of its restores, among those of other tasks that have had its name.
-// A default task can have the ID of its model, which another cluster can repeat.
-type Series struct {
-	TaskID string `json:"task_id"`
-	// OriginID is that of api.TaskSummary.
-	OriginID string `json:"origin_id,omitempty"`
-}
+// Series is the identity of a task in its backups.
+type Series = api.BackupSeries
 
 // Summary describes a complete backup.
 type Summary struct {
@@ -99,6 +95,8 @@ type manifest struct {
 	Summary       `json:"summary,omitzero"`
 	// StreamVersion is that of the backup's header.
 	StreamVersion uint32 `json:"stream_version,omitzero"`
+	// KeepCount announces the deletions that follow the run, or is 0 if none does. Release 0.4.0 deleted without it.
+	KeepCount *int `json:"keep_count,omitempty"`
 	// A restore reads the objects in this order. An object of Entries or State has records, each after its length as a varint.
 	Entries []objectName `json:"entries,omitempty"`
 	Chunks  []objectName `json:"chunks,omitempty"`

@@ -199,13 +199,13 @@ func TestOverlappingAndCrashingRunsNeverDamageAKeptBackup(t *testing.T) {
 				runs.Go(func() {
 					// Some runs find the store full.
 					if (seed+task.version)%5 == 0 {
-						_, _ = process.getRepository().FreeSpace(t.Context(), Series{}, keepCount)
+						_, _ = process.getRepository().FreeSpace(t.Context(), []Series{{}}, keepCount)
 					}
-					if result, err := process.getRepository().WriteBackup(t.Context(), task.writeBackup); err == nil {
+					if result, err := process.getRepository().WriteBackup(t.Context(), task.writeBackup, keepCount); err == nil {
 						mutex.Lock()
 						succeededIDs = slices.Sorted(slices.Values(append(succeededIDs, result.ID)))
 						mutex.Unlock()
-						_, _ = process.getRepository().Prune(t.Context(), Series{}, keepCount)
+						_, _ = process.getRepository().Prune(t.Context(), []Series{{}}, keepCount)
 					}
 				})
 				time.Sleep(time.Duration(1+(seed*7+task.version*13)%50) * time.Second)
@@ -216,14 +216,14 @@ func TestOverlappingAndCrashingRunsNeverDamageAKeptBackup(t *testing.T) {
 			// Undisturbed runs leave exactly their own objects.
 			r, expectedKeys := store.getRepository(), map[string]bool{}
 			for _, task := range tasks[runCount:][:keepCount] {
-				id := require.Value(r.WriteBackup(t.Context(), task.writeBackup)).ID
+				id := require.Value(r.WriteBackup(t.Context(), task.writeBackup, 0)).ID
 				expectedKeys[r.getRunKey(id+markerSuffix)], expectedKeys[r.getRunKey(id+manifestSuffix)] = true, true
 				m := require.Value(r.readManifest(t.Context(), id+manifestSuffix))
 				for _, name := range m.listObjects() {
 					expectedKeys[r.getObjectKey(name)] = true
 				}
 			}
-			require.Value(r.Prune(t.Context(), Series{}, keepCount))
+			require.Value(r.Prune(t.Context(), []Series{{}}, keepCount))
 			actual, expected := slices.Sorted(maps.Keys(store.objects)), slices.Sorted(maps.Keys(expectedKeys))
 			require.True(t, slices.Equal(actual, expected), "seed %d: the store has %v, expected %v", seed, actual, expected)
 		})
@@ -232,7 +232,7 @@ func TestOverlappingAndCrashingRunsNeverDamageAKeptBackup(t *testing.T) {
 
 func TestDelayedDeletionMissesTheRunThatListedItsObject(t *testing.T) {
 	store, task := newMemoryStore(), testTask{chunks: []string{"chunk-a"}}
-	require.Value(store.getRepository().WriteBackup(t.Context(), task.writeBackup))
+	require.Value(store.getRepository().WriteBackup(t.Context(), task.writeBackup, 0))
 	delayedKey, pruner, stalled := store.findKey("chunk-a"), store, store
 	pruner.intercept = func(operation, key string) error {
 		if operation == "delete" && key == delayedKey {
@@ -242,20 +242,20 @@ func TestDelayedDeletionMissesTheRunThatListedItsObject(t *testing.T) {
 	}
 	stalled.intercept = func(operation, key string) error {
 		if operation == "put" && strings.HasSuffix(key, markerSuffix) {
-			require.Value(store.getRepository().WriteBackup(t.Context(), testTask{chunks: []string{"chunk-b"}}.writeBackup))
-			_, err := pruner.getRepository().Prune(t.Context(), Series{}, 1)
+			require.Value(store.getRepository().WriteBackup(t.Context(), testTask{chunks: []string{"chunk-b"}}.writeBackup, 0))
+			_, err := pruner.getRepository().Prune(t.Context(), []Series{{}}, 1)
 			require.ErrorIs(t, err, io.ErrNoProgress)
 		}
 		return nil
 	}
-	result := require.Value(stalled.getRepository().WriteBackup(t.Context(), task.writeBackup))
+	result := require.Value(stalled.getRepository().WriteBackup(t.Context(), task.writeBackup, 0))
 	require.NoError(t, store.Delete(t.Context(), delayedKey))
 	require.NoError(t, checkBackup(store.getRepository(), result.ID, task))
 }
 
 func TestOnlyMissingChunksAreTransferredAndWritten(t *testing.T) {
 	store := newMemoryStore()
-	require.Value(store.getRepository().WriteBackup(t.Context(), testTask{version: 1, chunks: []string{"chunk-a", "chunk-b"}}.writeBackup))
+	require.Value(store.getRepository().WriteBackup(t.Context(), testTask{version: 1, chunks: []string{"chunk-a", "chunk-b"}}.writeBackup, 0))
 	interrupted := store
 	interrupted.intercept = func(operation, key string) error {
 		if operation == "put" && strings.HasSuffix(key, manifestSuffix) {
@@ -263,14 +263,14 @@ func TestOnlyMissingChunksAreTransferredAndWritten(t *testing.T) {
 		}
 		return nil
 	}
-	_, err := interrupted.getRepository().WriteBackup(t.Context(), testTask{version: 2, chunks: []string{"chunk-a", "chunk-c"}}.writeBackup)
+	_, err := interrupted.getRepository().WriteBackup(t.Context(), testTask{version: 2, chunks: []string{"chunk-a", "chunk-c"}}.writeBackup, 0)
 	require.ErrorIs(t, err, io.ErrClosedPipe)
 
 	var stream bytes.Buffer
 	task, previousCount := testTask{version: 3, chunks: []string{"chunk-a", "chunk-c", "chunk-d"}}, len(store.objects)
 	result := require.Value(store.getRepository().WriteBackup(t.Context(), func(ctx context.Context, known blob.Manifest, output io.Writer) error {
 		return task.writeBackup(ctx, known, io.MultiWriter(output, &stream))
-	}))
+	}, 0))
 	require.NoError(t, checkBackup(store.getRepository(), result.ID, task))
 	require.True(t, strings.Count(stream.String(), "chunk-") == 1, "the cluster sent %q, expected only chunk-d", stream.Bytes())
 	addedCount := len(store.objects) - previousCount
@@ -281,10 +281,10 @@ func TestDamagedChunkIsDetectedAndRepaired(t *testing.T) {
 	for _, content := range [][]byte{nil, []byte("chunk-x")} {
 		store, task := newMemoryStore(), testTask{chunks: []string{"chunk-a", "chunk-b"}}
 		r := store.getRepository()
-		first := require.Value(r.WriteBackup(t.Context(), task.writeBackup))
+		first := require.Value(r.WriteBackup(t.Context(), task.writeBackup, 0))
 		store.objects[store.findKey("chunk-a")] = content
 		require.ErrorIs(t, checkBackup(r, first.ID, task), ErrDamaged)
-		second := require.Value(r.WriteBackup(t.Context(), task.writeBackup))
+		second := require.Value(r.WriteBackup(t.Context(), task.writeBackup, 0))
 		require.True(t, second.DamagedObjectCount == 1, "DamagedObjectCount is %d, expected 1", second.DamagedObjectCount)
 		require.NoError(t, errors.Join(checkBackup(r, first.ID, task), checkBackup(r, second.ID, task)))
 	}
@@ -293,10 +293,10 @@ func TestDamagedChunkIsDetectedAndRepaired(t *testing.T) {
 func TestDamagedManifestIsNotCountedAsKept(t *testing.T) {
 	store, task := newMemoryStore(), testTask{chunks: []string{"chunk-a"}}
 	r := store.getRepository()
-	first, second := require.Value(r.WriteBackup(t.Context(), task.writeBackup)), require.Value(r.WriteBackup(t.Context(), task.writeBackup))
+	first, second := require.Value(r.WriteBackup(t.Context(), task.writeBackup, 0)), require.Value(r.WriteBackup(t.Context(), task.writeBackup, 0))
 	store.objects[r.getRunKey(second.ID+manifestSuffix)][40] ^= 1
-	require.Value(r.WriteBackup(t.Context(), task.writeBackup))
-	_, err := r.Prune(t.Context(), Series{}, 2)
+	require.Value(r.WriteBackup(t.Context(), task.writeBackup, 0))
+	_, err := r.Prune(t.Context(), []Series{{}}, 2)
 	require.ErrorIs(t, err, ErrDamaged)
 	require.NoError(t, checkBackup(r, first.ID, task))
 }
@@ -311,9 +311,9 @@ func (s corruptingStore) Put(ctx context.Context, key string, data []byte) error
 func TestBackupThatFailsVerificationIsNotComplete(t *testing.T) {
 	store := newMemoryStore()
 	_, err := Repository{corruptingStore{store}, api.DefaultTaskName}.WriteBackup(t.Context(),
-		testTask{chunks: []string{"chunk-a"}}.writeBackup)
+		testTask{chunks: []string{"chunk-a"}}.writeBackup, 0)
 	require.ErrorIs(t, err, ErrDamaged)
-	_, err = store.getRepository().WriteBackup(t.Context(), testTask{withheldChunks: []string{"chunk-b"}}.writeBackup)
+	_, err = store.getRepository().WriteBackup(t.Context(), testTask{withheldChunks: []string{"chunk-b"}}.writeBackup, 0)
 	require.ErrorContains(t, err, "which it lacks")
 	ids := require.Value(store.getRepository().ListBackupIDs(t.Context()))
 	require.True(t, len(ids) == 0, "%v are listed as complete", ids)
@@ -323,10 +323,10 @@ func TestErasedDataLeavesWithTheLastBackupThatPrecedesTheErasure(t *testing.T) {
 	const keepCount = 3
 	store := newMemoryStore()
 	r := store.getRepository()
-	require.Value(r.WriteBackup(t.Context(), testTask{clientKey: "personal", chunks: []string{"shared", "personal centroid"}}.writeBackup))
+	require.Value(r.WriteBackup(t.Context(), testTask{clientKey: "personal", chunks: []string{"shared", "personal centroid"}}.writeBackup, 0))
 	for count := 1; count <= keepCount; count++ {
-		require.Value(r.WriteBackup(t.Context(), testTask{clientKey: "other", chunks: []string{"shared"}}.writeBackup))
-		require.Value(r.Prune(t.Context(), Series{}, keepCount))
+		require.Value(r.WriteBackup(t.Context(), testTask{clientKey: "other", chunks: []string{"shared"}}.writeBackup, 0))
+		require.Value(r.Prune(t.Context(), []Series{{}}, keepCount))
 		key := store.findKey("personal")
 		require.True(t, (key == "") == (count == keepCount), "after %d later backups, the key with erased data is %q", count, key)
 	}
@@ -337,11 +337,11 @@ func TestRunThatWasPrunedMeanwhileFails(t *testing.T) {
 	stalled := store
 	stalled.intercept = func(operation, key string) error {
 		if operation == "put" && strings.HasSuffix(key, manifestSuffix) {
-			require.Value(store.getRepository().WriteBackup(t.Context(), task.writeBackup))
-			require.Value(store.getRepository().Prune(t.Context(), Series{}, 1))
+			require.Value(store.getRepository().WriteBackup(t.Context(), task.writeBackup, 0))
+			require.Value(store.getRepository().Prune(t.Context(), []Series{{}}, 1))
 		}
 		return nil
 	}
-	_, err := stalled.getRepository().WriteBackup(t.Context(), task.writeBackup)
+	_, err := stalled.getRepository().WriteBackup(t.Context(), task.writeBackup, 0)
 	require.ErrorContains(t, err, "was pruned")
 }

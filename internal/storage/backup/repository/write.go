@@ -34,15 +34,15 @@ type Result struct {
 	WrittenByteCount int64 `json:"written_byte_count"`
 	// DamagedObjectCount counts what the run has found missing or changed in earlier runs. It does not depend on those.
 	DamagedObjectCount int64 `json:"damaged_object_count"`
-	// ContinuedSeries are those of other tasks whose backups have replaced this one.
-	ContinuedSeries []Series `json:"-"`
+	// AllSeries are the task's own series, and those of the other tasks whose backups have replaced it.
+	AllSeries []Series `json:"-"`
 }
 
 // writer carries out one run.
 type writer struct {
 	Repository
-	manifest        manifest
-	continuedSeries []Series
+	manifest  manifest
+	allSeries []Series
 	// reusable has the objects that the marker pins, and intactBytes the sizes of those that were read and verified.
 	reusable    map[blob.Digest]objectName
 	intactBytes map[blob.Digest]int64
@@ -53,7 +53,8 @@ type writer struct {
 
 // WriteBackup adds a backup, which is complete only once each of its objects has been read from the store and verified.
 // If source fails, the result has only WrittenByteCount, and the next run reuses the chunks.
-func (r Repository) WriteBackup(ctx context.Context, source Source) (Result, error) {
+// keepCount is that of the Prune that will follow, or 0.
+func (r Repository) WriteBackup(ctx context.Context, source Source, keepCount int) (Result, error) {
 	w := &writer{
 		Repository: r, reusable: map[blob.Digest]objectName{}, intactBytes: map[blob.Digest]int64{}, isListed: map[blob.Digest]bool{},
 	}
@@ -65,7 +66,7 @@ func (r Repository) WriteBackup(ctx context.Context, source Source) (Result, err
 	if err != nil {
 		return Result{}, err
 	}
-	w.manifest.Time = time.Now()
+	w.manifest.Time, w.manifest.KeepCount = time.Now(), &keepCount
 	if err := w.copyBackup(ctx, source, knownDigests); err != nil {
 		return Result{WrittenByteCount: w.writtenByteCount.Load()}, err
 	}
@@ -75,7 +76,7 @@ func (r Repository) WriteBackup(ctx context.Context, source Source) (Result, err
 	if _, err = w.Store.Get(ctx, w.getRunKey(w.manifest.ID+markerSuffix)); errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("run %s was pruned by a concurrent command", w.manifest.ID)
 	}
-	return Result{w.manifest.Summary, w.writtenByteCount.Load(), w.damagedObjectCount.Load(), w.continuedSeries}, err
+	return Result{w.manifest.Summary, w.writtenByteCount.Load(), w.damagedObjectCount.Load(), w.allSeries}, err
 }
 
 // createID returns an ID above those of runs, whatever the clocks of their writers.
@@ -216,9 +217,10 @@ func (w *writer) splitRecords(input io.Reader, addObject func([]byte) objectName
 			}
 			m.Chunks, m.ByteCount, w.isListed[digest] = append(m.Chunks, w.reusable[digest]), m.ByteCount+byteCount, true
 		case *backuppb.Record_State:
-			m.Series = Series{kind.State.Task.GetId(), kind.State.Task.GetOriginId()}
+			m.Series = Series{TaskID: kind.State.Task.GetId(), OriginID: kind.State.Task.GetOriginId()}
+			w.allSeries = []Series{m.Series}
 			for _, continued := range kind.State.Task.GetContinuedSeries() {
-				w.continuedSeries = append(w.continuedSeries, Series{continued.TaskId, continued.OriginId})
+				w.allSeries = append(w.allSeries, Series{TaskID: continued.TaskId, OriginID: continued.OriginId})
 			}
 			m.Version = kind.State.Catalog.GetVersion()
 			m.State = []objectName{addObject(protowire.AppendBytes(nil, encoded))}

@@ -1,0 +1,54 @@
+package repository
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// Commands with random values of keepCount run in turn, and some end before they write the inventory.
+func TestExactlyTheBackupsThatNoCommandHasDeletedAreLost(t *testing.T) {
+	series := Series{TaskID: "task"}
+	listTasks := func(context.Context) (api.TaskList, error) {
+		return api.TaskList{Tasks: []api.TaskSummary{{Name: api.DefaultTaskName, TaskID: series.TaskID}}}, nil
+	}
+	listLostIDs := func(store memoryStore) []string {
+		return require.Value(ReadContents(t.Context(), store)).FindTask(api.DefaultTaskName).LostIDs
+	}
+	for seed := range uint64(30) {
+		random, store := rand.New(rand.NewPCG(seed, 0)), newMemoryStore()
+		r := store.getRepository()
+		for version := range uint64(12) {
+			keepCount, isFull := random.IntN(6), random.IntN(5) == 0
+			change := Change{HasNewBackup: true}
+			if isFull && keepCount > 0 && version > 0 {
+				change = Change{DeletedIDs: require.Value(r.FreeSpace(t.Context(), []Series{series}, keepCount))}
+			} else {
+				require.Value(r.WriteBackup(t.Context(), testTask{version: version, series: series}.writeBackup, keepCount))
+				if keepCount > 0 {
+					change.DeletedIDs = require.Value(r.Prune(t.Context(), []Series{series}, keepCount))
+				}
+				lostIDs := listLostIDs(store)
+				require.True(t, len(lostIDs) == 0, "seed %d: with an outdated inventory %v are lost", seed, lostIDs)
+				if random.IntN(3) == 0 {
+					continue
+				}
+			}
+			require.NoError(t, WriteInventory(t.Context(), store, map[string]Change{r.Task: change}, listTasks))
+			require.True(t, len(listLostIDs(store)) == 0, "seed %d: an intact store has lost backups", seed)
+			for _, id := range require.Value(r.ListBackupIDs(t.Context())) {
+				damaged := store.copyObjects()
+				maps.DeleteFunc(damaged.objects, func(key string, _ []byte) bool {
+					return key == r.getRunKey(id+markerSuffix) || key == r.getRunKey(id+manifestSuffix)
+				})
+				lostIDs := listLostIDs(damaged)
+				require.True(t, slices.Equal(lostIDs, []string{id}), "seed %d: %v are lost, expected %s", seed, lostIDs, id)
+			}
+		}
+	}
+}

@@ -1,0 +1,16 @@
+# `backups --verify` missed the loss of any backup but the latest
+
+**Found by** the independent tester `archives` (a model): `verify_misses_earlier_backup.py`. With 3 of 4 backups gone it passed.
+
+**Cause.** Pruning takes no lock, so the inventory can be older than a deletion, and every absent earlier backup was taken for a deleted one.
+
+**Invariant.** A deletion is announced before it happens.
+
+**Fix.** A manifest stores its command's `--keep`, which costs no further write. A recorded backup is lost unless a later manifest's count would delete it. One of release 0.4.0 announces any deletion, if the inventory does not know it yet.
+A full destination takes no manifest, so that command records its deletions directly after them.
+
+**Wrong guesses.** Counting all later backups against each manifest missed losses after a raised `--keep` or a manual backup. And the deletions on a full destination can remove the manifest that explains an earlier one; the random test showed that.
+
+**Cost.** Two rare cases report a deleted backup as lost, until the next backup: a command that is killed between the deletions on a full destination and their record, and concurrent commands with different counts.
+
+**Tests.** `TestVerificationReportsLossOfEarlierBackup` was an expected failure. `TestExactlyTheBackupsThatNoCommandHasDeletedAreLost` runs random histories, and removes each backup in turn.
