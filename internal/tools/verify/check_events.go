@@ -9,15 +9,8 @@ import (
 
 func checkEvents(history *History, result *CheckResult) {
 	digests := make([]uint64, len(history.Events))
-	operatorEventCount := 0
 	for index, event := range history.Events {
 		digests[index] = computeEventDigest(event)
-		// A discard has an event for each epoch with a lost update, and a rollback one for each further group.
-		evidence := decodeRollbackEvidence(event)
-		isSecondary := event.Type == api.EventDiscard || evidence.RestoredGroup+evidence.WithdrawingGroup != 0
-		if event.Source == operatorSource && event.Type != api.EventRestore && !isSecondary {
-			operatorEventCount++
-		}
 	}
 	for _, read := range history.EventReads {
 		result.ObservationCount++
@@ -38,10 +31,52 @@ func checkEvents(history *History, result *CheckResult) {
 			result.addViolation("the acknowledged %s event %d is not in the history", event.Type, event.Sequence)
 		}
 	}
-	if operatorEventCount > history.OperationCount {
-		result.addViolation("%d operations caused %d events", history.OperationCount, operatorEventCount)
-	}
+	checkOperatorEvents(history, result)
 	replayEvents(history, result)
+}
+
+// checkOperatorEvents verifies that each event of the operator has a request of its own, apart from a restore, which the load never sends.
+// A discard has one event for each epoch with a lost update. A rollback is followed by one for each further group that it changes.
+func checkOperatorEvents(history *History, result *CheckResult) {
+	type cause struct {
+		eventType        api.EventType
+		group, successor uint64
+	}
+	requestCounts := map[cause]int{}
+	for _, operation := range history.Operations {
+		requestCounts[cause{operation.Type, operation.Group, operation.Successor}]++
+	}
+	groups, isChanged := history.buildLineage(), map[uint64]bool{}
+	var lastRequested api.Event
+	for index, event := range history.Events {
+		if event.Source != operatorSource || event.Type == api.EventRestore {
+			continue
+		}
+		followsRollback := func(group uint64) bool {
+			return lastRequested.Type == api.EventRollback && lastRequested.Group == group && lastRequested.Version == event.Version
+		}
+		var isRequested bool
+		switch evidence := decodeRollbackEvidence(event); {
+		case event.Type == api.EventSplit && evidence.RestoredGroup != 0:
+			isRequested = followsRollback(event.Group) && !isChanged[evidence.RestoredGroup] &&
+				groups.endEvents[evidence.RestoredGroup].Successor == event.Group
+			isChanged[evidence.RestoredGroup] = true
+		case event.Type == api.EventRollback && evidence.WithdrawingGroup != 0:
+			isRequested = followsRollback(evidence.WithdrawingGroup) && !isChanged[event.Group] &&
+				findAncestors(history.Events[:index], event.Group, event.Version)[evidence.WithdrawingGroup]
+			isChanged[event.Group] = true
+		case event.Type == api.EventDiscard:
+			isRepeated := lastRequested.Type == event.Type && lastRequested.Version == event.Version
+			isRequested, lastRequested = event.Group == 0 && !isRepeated && history.isDiscardRequested(event.Version), event
+		default:
+			key := cause{event.Type, event.Group, event.Successor}
+			requestCounts[key]--
+			isRequested, lastRequested, isChanged = requestCounts[key] >= 0, event, map[uint64]bool{event.Group: true}
+		}
+		if !isRequested {
+			result.addViolation("no operation explains %s event %d of group %d", event.Type, event.Sequence, event.Group)
+		}
+	}
 }
 
 // replayEvents applies the events to the first group list, and compares the result with every later list.

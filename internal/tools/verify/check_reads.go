@@ -95,7 +95,7 @@ func checkFinalSubstitutes(history *History, result *CheckResult) {
 		}
 		key := groupEpoch{group: id}
 		if id != 0 {
-			key.epoch = uint64(groups.countReversions(read.Version))
+			key.epoch = uint64(groups.countReversions(id, read.Version))
 		}
 		if finalDigests[key] = cmp.Or(finalDigests[key], read.BodyDigest); finalDigests[key] != read.BodyDigest {
 			result.addViolation("endpoint %d served a changed model for %s %d at version %d",
@@ -124,7 +124,7 @@ func checkModelBodies(history *History, result *CheckResult) {
 		if read.Group == 0 {
 			continue
 		}
-		key := model{read.getModelGroup(), read.Kind, reversions.countReversions(read.Version)}
+		key := model{read.getModelGroup(), read.Kind, reversions.countReversions(read.getModelGroup(), read.Version)}
 		previous, found := latest[key]
 		switch {
 		case !found || read.BodyDigest == previous.BodyDigest:

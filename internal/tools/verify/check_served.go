@@ -64,8 +64,8 @@ func checkServedMarks(history *History, result *CheckResult) {
 		for _, model := range served {
 			isServedAnywhere.Or(isServedAnywhere, model.Marks)
 		}
-		if index > 0 && history.GroupLists[index-1].Version+1 == list.Version && !groups.rollbacks.hasVersionIn(list.Version, list.Version) {
-			checkFirstReleases(list, served, wasServedAnywhere, result)
+		if index > 0 && history.GroupLists[index-1].Version+1 == list.Version {
+			checkFirstReleases(groups, list, served, wasServedAnywhere, result)
 		}
 		wasServedAnywhere = isServedAnywhere
 		presentCounts, absent := map[uint64]uint64{}, map[uint64][]*Update{}
@@ -102,10 +102,11 @@ func checkServedMarks(history *History, result *CheckResult) {
 }
 
 // checkFirstReleases reports the marks that no group served at the version before list, and that two of its older groups serve.
-func checkFirstReleases(list api.GroupList, served map[uint64]ServedModel, wasServed *big.Int, result *CheckResult) {
+// A rollback can bring such a mark back.
+func checkFirstReleases(groups lineage, list api.GroupList, served map[uint64]ServedModel, wasServed *big.Int, result *CheckResult) {
 	isReleased := new(big.Int)
 	for _, group := range list.Groups {
-		if group.CreatedVersion == list.Version {
+		if group.CreatedVersion == list.Version || groups.isRolledBack(group.ID, list.Version, list.Version) {
 			continue
 		}
 		newMarks := new(big.Int).AndNot(served[group.ID].Marks, wasServed)

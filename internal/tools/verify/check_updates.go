@@ -112,7 +112,7 @@ func checkRefusedUpdates(history *History, result *CheckResult) {
 // A split copies that parameter and a merge takes a convex combination. So, whatever the step rule,
 // its largest magnitude over all groups rises exactly once, in the receipt's epoch, and stays above zero.
 // A replacement can change it in any way, and must leave it at zero exactly if it removes the update.
-// A rollback can change it in any way too, but removes only the updates of its own group.
+// A rollback can change it in any way too, but only in its own group, and removes only the updates of that group.
 func checkMarks(history *History, result *CheckResult) {
 	changes := history.groupMarkChanges()
 	groups := history.buildLineage()
@@ -128,11 +128,14 @@ func checkMarks(history *History, result *CheckResult) {
 		finalGroup := groups.locateUpdate(receipt, finalVersion)
 		model, isRemoved := history.FinalModels[finalGroup], finalGroup == 0 && len(groups.replacements) > 0
 		isWithinGeneration := func(change MarkChange) bool {
-			return groups.countReversions(change.PreviousVersion) == groups.countReversions(change.Version)
+			return groups.getGeneration(change.PreviousVersion) == groups.getGeneration(change.Version) && !groups.isRollbackEffect(change)
 		}
-		_, isRolledBack := groups.findRollback(receipt, finalVersion)
+		rollback, isRolledBack := groups.findRollback(receipt, finalVersion)
+		isObservedAsApplied := func(list api.GroupList) bool {
+			return list.Version < rollback.Version && isApplied(list, groups.locateUpdate(receipt, list.Version), receipt.Epoch)
+		}
 		switch {
-		case len(own) == 0 && !isRemoved && !isRolledBack:
+		case len(own) == 0 && !isRemoved && (!isRolledBack || slices.ContainsFunc(history.GroupLists, isObservedAsApplied)):
 			result.addViolation("%v is lost: it never reached a model", update)
 		case len(own) > 1 && slices.ContainsFunc(own[1:], isWithinGeneration):
 			result.addViolation("%v was applied again or removed: %+v", update, own)
@@ -173,10 +176,10 @@ func checkMarkWeights(history *History, result *CheckResult) {
 		epoch, group, baseGroup, baseVersion uint64
 		trainingURL                          string
 	}
-	changes, rollbacks := history.groupMarkChanges(), history.listRollbacks()
+	changes, groups := history.groupMarkChanges(), history.buildLineage()
 	cohorts := map[cohort][]*Update{}
 	for _, update := range history.listAcknowledged() {
-		if own := changes[update.Mark]; len(own) > 0 && !rollbacks.hasVersionIn(own[0].PreviousVersion+1, own[0].Version) {
+		if own := changes[update.Mark]; len(own) > 0 && !groups.isRollbackEffect(own[0]) {
 			key := cohort{update.Receipts[0].Epoch, update.Receipts[0].Group, update.BaseGroup, update.BaseVersion, update.TrainingURL}
 			cohorts[key] = append(cohorts[key], update)
 		}

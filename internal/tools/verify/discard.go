@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,6 +19,14 @@ type PayloadLoss struct {
 	// EarlierGroups were read before it, and UpdateCount of History.Updates had begun at its end.
 	EarlierGroups api.GroupList
 	UpdateCount   int
+	// The discards that follow it cover the epochs from FirstDiscardEpoch to LastDiscardEpoch.
+	FirstDiscardEpoch, LastDiscardEpoch uint64
+}
+
+func (h *History) isDiscardRequested(epoch uint64) bool {
+	return slices.ContainsFunc(h.PayloadLosses, func(loss PayloadLoss) bool {
+		return loss.FirstDiscardEpoch <= epoch && epoch <= loss.LastDiscardEpoch
+	})
 }
 
 // LosePayloads deletes the payloads of nodeIDs, which are all nodes, and follows the manual's procedure for a stalled epoch.
@@ -39,11 +48,11 @@ func LosePayloads(_ context.Context, i *Injector, nodeIDs []uint64) error {
 	}); err != nil {
 		return err
 	}
-	var lastLostEpoch uint64
 	return i.visitGroupsUntilSuccess(func(ctx context.Context, list api.GroupList) error {
-		if lastLostEpoch == 0 {
-			lastLostEpoch = list.Version + 2
-		}
+		// A request that has failed can still be pending for the next epoch.
+		loss.FirstDiscardEpoch, loss.LastDiscardEpoch = cmp.Or(loss.FirstDiscardEpoch, list.Version+1), list.Version+1
+		i.run.recordHistory(func(history *History) { history.PayloadLosses[len(history.PayloadLosses)-1] = loss })
+		lastLostEpoch := loss.FirstDiscardEpoch + 1
 		if !slices.ContainsFunc(list.Groups, func(group api.Group) bool { return !isApplied(list, group.ID, lastLostEpoch) }) {
 			return nil
 		}

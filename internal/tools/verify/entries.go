@@ -47,7 +47,7 @@ func (r *Run) recordOffer(client *simulatedClient, checkIn reply, bodyDigest uin
 }
 
 // checkEntries verifies that an entry has one body on every node and at every version, and that no client is offered
-// an earlier entry of a group than one that it has received, except after a rollback.
+// an earlier entry of a group than one that it has received, except after a rollback of that group or of one that descends from it.
 func checkEntries(history *History, result *CheckResult) {
 	type clientGroup struct {
 		client int
@@ -67,7 +67,7 @@ func checkEntries(history *History, result *CheckResult) {
 			result.addViolation("endpoints %d and %d offered different models as entry %v", first.EndpointIndex, offer.EndpointIndex, id)
 		}
 		key := clientGroup{offer.Client, id.Group}
-		if latest := latestIDs[key]; !id.Precedes(latest) || rollbacks.hasVersionIn(latest.Version, offer.Version) {
+		if latest := latestIDs[key]; !id.Precedes(latest) || rollbacks.countRestoring(id.Group, latest.Version, offer.Version) > 0 {
 			latestIDs[key] = id
 		} else if offer.IsBinding {
 			result.addViolation("endpoint %d offered entry %v to client %d, which had received %v",

@@ -94,8 +94,7 @@ func (h *History) indexServedDigests() map[groupEpoch]uint64 {
 // checkReleases verifies that each model that a checked group begins to serve is, bit for bit, one that clients reported as better.
 // Faults leave most versions without a group list, so a later one that names the release's trial counts too.
 func checkReleases(history *History, result *CheckResult) {
-	servedDigests, replacements := history.indexServedDigests(), history.listReplacements()
-	rollbacks := history.listRollbacks()
+	servedDigests, groups := history.indexServedDigests(), history.buildLineage()
 	wasChecked, isObserved := map[groupEpoch]bool{}, map[groupEpoch]bool{}
 	for _, list := range history.GroupLists {
 		for _, group := range list.Groups {
@@ -106,8 +105,8 @@ func checkReleases(history *History, result *CheckResult) {
 				continue
 			}
 			// The versions between two generations do not exist, and a rollback needs no trial.
-			if replacements.getGeneration(release.epoch) != replacements.getGeneration(list.Version) ||
-				rollbacks.hasVersionIn(release.epoch, release.epoch) {
+			if groups.getGeneration(release.epoch) != groups.getGeneration(list.Version) ||
+				groups.isRolledBack(group.ID, release.epoch, release.epoch) {
 				continue
 			}
 			for version := release.epoch; version <= list.Version && !isObserved[release]; version++ {

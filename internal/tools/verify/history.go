@@ -47,8 +47,8 @@ type History struct {
 	// Events is the longest event list that any node returned.
 	Events     []api.Event
 	EventReads []EventRead
-	// OperationCount counts the operations sent but the discards, and OperationEvents are the replies to those that succeeded.
-	OperationCount  int
+	// Operations were sent, and OperationEvents are the replies to those that succeeded.
+	Operations      []api.Operation
 	OperationEvents []api.Event
 
 	StateHashes []StateHash
@@ -135,6 +135,8 @@ type MarkChange struct {
 	Mark                     int
 	PreviousVersion, Version uint64
 	PreviousValue, Value     float32
+	// Group has Value, or had PreviousValue if Value is zero.
+	Group uint64
 }
 
 // EventRead is one node's event list, as the digest of each event.
@@ -221,9 +223,9 @@ func (h *History) listReversions() reversions {
 	return reversions{h.listRollbacks(), h.listReplacements()}
 }
 
-// countReversions returns their number up to version.
-func (r reversions) countReversions(version uint64) int {
-	return r.getGeneration(version) + r.rollbacks.countUpTo(version)
+// countReversions returns the number of those up to version that can bring a model of group back.
+func (r reversions) countReversions(group, version uint64) int {
+	return r.getGeneration(version) + r.rollbacks.countRestoring(group, 0, version)
 }
 
 func (h *History) buildLineage() lineage {

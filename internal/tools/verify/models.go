@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -136,12 +137,13 @@ func (h *History) addModels(list api.GroupList, models, previous groupModels) gr
 		served[group] = summarize(weights[group], model, previous.served[group])
 	}
 	h.GroupLists, h.ServedModels = append(h.GroupLists, list), append(h.ServedModels, served)
-	previousValues := previous.computeMaxMagnitudes(parameterCount)
-	for mark, value := range models.computeMaxMagnitudes(parameterCount) {
-		previousValue := previousValues[mark]
+	previousValues, previousGroups := previous.computeMaxMagnitudes(parameterCount)
+	values, groups := models.computeMaxMagnitudes(parameterCount)
+	for mark, value := range values {
+		previousValue, group := previousValues[mark], cmp.Or(groups[mark], previousGroups[mark])
 		// The comparison is negated so that a NaN counts as a rise.
 		if mark != noMark && (!(value <= previousValue*markRiseTolerance) || value == 0 && previousValue > 0) {
-			h.MarkChanges = append(h.MarkChanges, MarkChange{mark, previousVersion, list.Version, previousValue, value})
+			h.MarkChanges = append(h.MarkChanges, MarkChange{mark, previousVersion, list.Version, previousValue, value, group})
 		}
 	}
 	return models
@@ -167,13 +169,15 @@ func (h *History) estimateMarkWeights(list api.GroupList, parameterCount int) ma
 	return weights
 }
 
-// computeMaxMagnitudes returns each parameter's largest magnitude over the working models.
-func (m groupModels) computeMaxMagnitudes(parameterCount int) []float32 {
-	values := make([]float32, parameterCount)
-	for _, model := range m.working {
+// computeMaxMagnitudes returns each parameter's largest magnitude over the working models, and a group that has it unless it is zero.
+func (m groupModels) computeMaxMagnitudes(parameterCount int) (values []float32, groups []uint64) {
+	values, groups = make([]float32, parameterCount), make([]uint64, parameterCount)
+	for group, model := range m.working {
 		for mark, value := range model {
-			values[mark] = max(values[mark], float32(math.Abs(float64(value))))
+			if maximum := max(values[mark], float32(math.Abs(float64(value)))); maximum != values[mark] {
+				values[mark], groups[mark] = maximum, group
+			}
 		}
 	}
-	return values
+	return values, groups
 }

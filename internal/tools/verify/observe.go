@@ -135,9 +135,7 @@ func (r *Run) Operate(ctx context.Context, operation api.Operation) error {
 	if operation.Group == 0 && (operation.Type == api.EventMerge || operation.Type == api.EventSplit) {
 		return errors.New("operation names no group")
 	}
-	if operation.Type != api.EventDiscard {
-		r.recordHistory(func(history *History) { history.OperationCount++ })
-	}
+	r.recordHistory(func(history *History) { history.Operations = append(history.Operations, operation) })
 	var event api.Event
 	received, err := r.sendJSON(ctx, r.chooseReadyEndpoint(), "/v1/operations", operation, &event)
 	if err != nil {

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -53,34 +54,69 @@ func decodeRollbackEvidence(event api.Event) (evidence rollbackEvidence) {
 	return evidence
 }
 
-// rollbacks are the events of that type, in order of version.
-type rollbacks []api.Event
-
-func (h *History) listRollbacks() rollbacks {
-	return slices.DeleteFunc(slices.Clone(h.Events), func(event api.Event) bool { return event.Type != api.EventRollback })
+// rollback is an event of that type.
+type rollback struct {
+	api.Event
+	// ancestors has the groups whose entries it can bring back.
+	ancestors   map[uint64]bool
+	laterEvents []api.Event
 }
 
-// countUpTo returns the number of rollbacks up to version.
-func (list rollbacks) countUpTo(version uint64) (count int) {
-	for count < len(list) && list[count].Version <= version {
-		count++
+// rollbacks are in order of version.
+type rollbacks []rollback
+
+func (h *History) listRollbacks() (list rollbacks) {
+	for index, event := range h.Events {
+		if event.Type == api.EventRollback {
+			list = append(list, rollback{event, findAncestors(h.Events[:index], event.Group, event.Version), h.Events[index+1:]})
+		}
+	}
+	return list
+}
+
+// findAncestors returns group, and the groups from which it descends by the splits and folds in events up to version.
+func findAncestors(events []api.Event, group, version uint64) map[uint64]bool {
+	ancestors := map[uint64]bool{group: true}
+	for _, event := range slices.Backward(events) {
+		if event.Version <= version && ancestors[cmp.Or(event.Child, event.Successor)] {
+			ancestors[event.Group] = true
+		}
+	}
+	return ancestors
+}
+
+// countRestoring returns the number of rollbacks from version first to last that can bring an entry of group back.
+func (list rollbacks) countRestoring(group, first, last uint64) (count int) {
+	for index := range list {
+		if event := &list[index]; first <= event.Version && event.Version <= last && event.ancestors[group] {
+			count++
+		}
 	}
 	return count
 }
 
-// hasVersionIn reports whether a rollback has a version from first to last.
-func (list rollbacks) hasVersionIn(first, last uint64) bool {
-	return slices.ContainsFunc(list, func(event api.Event) bool { return first <= event.Version && event.Version <= last })
+// isRolledBack reports whether a rollback from version first to last has replaced the model of group,
+// of a group into which it was folded, or of one from which it has its model.
+func (l lineage) isRolledBack(group, first, last uint64) bool {
+	return slices.ContainsFunc(l.rollbacks, func(event rollback) bool {
+		return first <= event.Version && event.Version <= last &&
+			(l.resolveGroup(group, event.Version) == l.resolveGroup(event.Group, event.Version) ||
+				findAncestors(event.laterEvents, group, last)[event.Group])
+	})
+}
+
+func (l lineage) isRollbackEffect(change MarkChange) bool {
+	return l.isRolledBack(change.Group, change.PreviousVersion+1, change.Version)
 }
 
 // isWithdrawn reports whether a rollback up to version has withdrawn entry.
 func (list rollbacks) isWithdrawn(entry string, version uint64) bool {
 	id := registry.ParseID(entry)
-	return slices.ContainsFunc(list, func(event api.Event) bool {
+	return slices.ContainsFunc(list, func(event rollback) bool {
 		if event.Group != id.Group || event.Version <= id.Version || event.Version > version {
 			return false
 		}
-		restored := registry.ParseID(decodeRollbackEvidence(event).Entry)
+		restored := registry.ParseID(decodeRollbackEvidence(event.Event).Entry)
 		return restored.Group != id.Group || restored.Precedes(id)
 	})
 }
@@ -90,7 +126,7 @@ func (l lineage) findRollback(receipt api.Receipt, version uint64) (_ api.Event,
 	for _, event := range l.rollbacks {
 		if receipt.Epoch <= event.Version && event.Version <= version &&
 			l.resolveGroup(receipt.Group, event.Version) == l.resolveGroup(event.Group, event.Version) {
-			return event, true
+			return event.Event, true
 		}
 	}
 	return api.Event{}, false
@@ -116,7 +152,7 @@ func checkRollbacks(history *History, result *CheckResult) {
 		}
 		event, isFound := groups.findRollback(receipt, own[0].PreviousVersion)
 		if isFound && event.Group == receipt.Group && decodeRollbackEvidence(event).WithdrawingGroup == 0 &&
-			!groups.rollbacks.hasVersionIn(own[0].PreviousVersion+1, own[0].Version) {
+			!groups.isRollbackEffect(own[0]) {
 			result.addViolation("%v was applied after the rollback of its group at version %d: %+v", update, event.Version, own[0])
 		}
 	}
