@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math"
 	"os"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -41,24 +42,30 @@ func TestToleranceNeverCompounds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		initialLoss := rapid.SampledFrom([]float64{3, 1e-3, 0, -1e-3, -3}).Draw(t, "initialLoss")
 		deployedLoss, lowestLoss, excess := initialLoss, initialLoss, 1.0
-		changes := rapid.OneOf(rapid.Float64Range(-0.012, 0.012), rapid.Float64Range(0.004, 0.009),
+		changes := rapid.OneOf(rapid.Float64Range(-0.012, 0.012), rapid.Float64Range(0.004, 0.009), rapid.Float64Range(-0.055, -0.045),
 			rapid.SampledFrom([]float64{-2, -1, 0.5, math.NaN(), math.Inf(1), math.Inf(-1)}))
 		for range rapid.IntRange(1, 200).Draw(t, "roundCount") {
 			losses := map[api.ModelSource]float64{api.SourceIncumbent: deployedLoss, api.SourceInitial: initialLoss}
+			hasHeadLead := func(minLead float64) bool {
+				return !slices.ContainsFunc([]float64{losses[api.SourceOffer], initialLoss}, func(rivalLoss float64) bool {
+					headLoss := losses[api.SourceHead]
+					lead := (rivalLoss - headLoss) / min(math.Abs(rivalLoss), math.Abs(headLoss))
+					return !math.IsNaN(rivalLoss) && !math.IsInf(rivalLoss, 0) && !(lead >= minLead)
+				})
+			}
 			bound := lowestLoss
 			for _, source := range []api.ModelSource{api.SourcePersonal, api.SourceOffer, api.SourceHead} {
 				losses[source] = deployedLoss + math.Abs(deployedLoss)*changes.Draw(t, "change")
-				hasLead := func(rivalLoss float64) bool {
-					return !(losses[source] > rivalLoss-0.051*math.Abs(rivalLoss)) || math.IsInf(rivalLoss, 0)
-				}
-				isCandidate := source != api.SourceHead || hasLead(losses[api.SourceOffer]) && hasLead(initialLoss)
+				isCandidate := source != api.SourceHead || hasHeadLead(0.050000001)
 				if isCandidate && losses[source] < bound && !math.IsInf(losses[source], 0) {
 					bound = losses[source]
 				}
 			}
 			var source api.ModelSource
 			source, excess = api.SelectModel(losses, excess)
-			deployedLoss = losses[source]
+			if deployedLoss = losses[source]; source == api.SourceHead && !hasHeadLead(0.049999999) {
+				t.Fatalf("deployed a head without a lead of 5%%, from the losses %v", losses)
+			}
 			if math.IsInf(deployedLoss, 0) || !(deployedLoss <= bound+0.010000001*math.Abs(bound)) {
 				t.Fatalf("deployed the %s model with loss %v, expected at most 1%% above %v", source, deployedLoss, bound)
 			}

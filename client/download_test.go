@@ -28,8 +28,8 @@ type meteredTransport struct {
 	maxReplyBytes int
 	mutex         sync.Mutex
 	bytesByURL    map[string]int
-	// failedUploadBytes is the part of bytesByURL in uploads that a node failed, as a busy one does. The client must resend those.
-	failedUploadBytes int
+	// refusedUploadBytes has the size of each upload that got a 503 with Retry-After, as from a busy node. bytesByURL omits them.
+	refusedUploadBytes []int
 }
 
 func (m *meteredTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -48,9 +48,11 @@ func (m *meteredTransport) RoundTrip(request *http.Request) (*http.Response, err
 	reply.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), iotest.ErrReader(finalErr)))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.bytesByURL[request.URL.String()] += len(body) + int(request.ContentLength)
-	if reply.StatusCode >= http.StatusInternalServerError && strings.Contains(request.URL.Path, "/updates/") {
-		m.failedUploadBytes += len(body) + int(request.ContentLength)
+	byteCount := len(body) + int(request.ContentLength)
+	if request.Method == http.MethodPut && reply.StatusCode == http.StatusServiceUnavailable && reply.Header.Get("Retry-After") != "" {
+		m.refusedUploadBytes = append(m.refusedUploadBytes, byteCount)
+	} else {
+		m.bytesByURL[request.URL.String()] += byteCount
 	}
 	return reply, nil
 }
@@ -92,13 +94,19 @@ func TestLargeModelTransfers(t *testing.T) {
 		return device, require.Value(device.CheckIn(ctx, signature)), meter
 	}
 	trainerOptions, phoneOptions := client.Options{CacheDirectory: t.TempDir()}, client.Options{CacheDirectory: t.TempDir()}
+	var uploadCount, refusedCount int
+	defer func() {
+		require.True(t, refusedCount <= uploadCount/2, "%d of %d uploads were refused at least once", refusedCount, uploadCount)
+	}()
 	uploadUpdates := func(updateCount int, deviation float64) {
 		for range updateCount {
 			device, assignment, meter := startDevice(trainerOptions, 0)
 			delta := client.Parameters{"w": tensor.DrawNormal(random, parameterCount, deviation)}
 			require.Value(device.Upload(ctx, assignment, client.Update{Delta: delta, Signature: signature, ExampleCount: 1}))
-			if byteCount := meter.countBytes("/updates/") - meter.failedUploadBytes; byteCount > parameterCount*6/10 {
-				t.Errorf("the upload has %d bytes for %d parameters", byteCount, parameterCount)
+			uploadCount, refusedCount = uploadCount+1, refusedCount+min(1, len(meter.refusedUploadBytes))
+			byteCounts := slices.Concat(meter.refusedUploadBytes, []int{meter.countBytes("/updates/")})
+			if slices.Max(byteCounts) > parameterCount*6/10 {
+				t.Errorf("the upload's attempts have %d bytes for %d parameters", byteCounts, parameterCount)
 			}
 		}
 		require.Value(admin.Flush(ctx, api.FlushRequest{}))

@@ -56,9 +56,11 @@ func TestAbbreviationShortensAccepts(t *testing.T) {
 		accepts[index].Observation, accepts[index].Update.Attempt = h.observeClient(client), binary.BigEndian.AppendUint64(make([]byte, 8), uint64(index))
 	}
 	command := wrapAccepts(accepts...)
-	plain := require.Value(proto.Marshal(command))
-	if savedBytes := (len(plain) - len(require.Value(EncodeCommand(command)))) / len(accepts); savedBytes < 38 {
-		t.Errorf("abbreviation saves %d bytes for each Accept, expected at least 38", savedBytes)
+	plain, abbreviated := require.Value(proto.Marshal(command)), require.Value(EncodeCommand(command))
+	// The group is the only part of an earlier receipt that an observation keeps.
+	expectedBytes := 41 - proto.Size(&ledgerpb.Client{Group: 1})
+	if savedBytes := (len(plain) - len(abbreviated)) / len(accepts); savedBytes < expectedBytes {
+		t.Errorf("abbreviation saves %d bytes for each Accept, expected at least %d", savedBytes, expectedBytes)
 	}
 }
 

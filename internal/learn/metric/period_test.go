@@ -30,7 +30,9 @@ func TestMeanIsOverClientsWhateverTheirRates(t *testing.T) {
 			require.True(t, math.Abs(summary.Mean-0.32) < 0.025 && math.Abs(float64(summary.ClientCount)/float64(clientCount)-1) < 0.12,
 				"%d clients have %+v after %.0f s, expected the mean 0.32", clientCount, summary, now)
 		}
-		require.True(t, proto.Size(state) < 12_000, "the state of %d clients has %d bytes", clientCount, proto.Size(state))
+		// With one metric, each client of the two samples has a hash of 4 bytes and a mask of 1.
+		const maxStateBytes = 2*1024*(4+1) + 700
+		require.True(t, proto.Size(state) < maxStateBytes, "the state of %d clients has %d bytes", clientCount, proto.Size(state))
 	}
 }
 

@@ -33,7 +33,7 @@ func TestBackupAloneDoesNotRevealUpdateOfOnlyContributor(t *testing.T) {
 		foreign.configureNodes(func(o *Options) { o.ClusterID, o.TicketKeys = "foreign", [][]byte{[]byte("foreign key")} })
 		foreign.formatNodes()
 		foreign.startNodes()
-		_, err := foreign.getCoordinator(1).Restore(c.ctx, bytes.NewReader(backup))
-		require.True(xfail.Mark(c.T), err != nil || !hasDelta(foreign), "a backup alone gives a multiple of one client's delta")
+		require.Value(foreign.getCoordinator(1).Restore(c.ctx, bytes.NewReader(backup)))
+		require.True(xfail.Mark(c.T), !hasDelta(foreign), "a backup alone gives a multiple of one client's delta")
 	})
 }

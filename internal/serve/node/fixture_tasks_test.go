@@ -37,10 +37,10 @@ func (c *testCluster) createFixtureTasks() *namedTaskManifest {
 	return manifest
 }
 
-func (c *testCluster) expectFixtureTasks(manifest *namedTaskManifest) {
+func (c *testCluster) expectFixtureTasks(manifest *namedTaskManifest, defaultGroups []groupContent) {
 	checked, private, successor := c.selectTask(checkedTaskName), c.selectTask(privateTaskName), c.selectTask(successorName)
 	for _, named := range []*testCluster{checked, private, successor} {
-		named.expectContent(manifest.Contents[named.taskName])
+		named.expectContent(manifest.Contents[named.taskName], defaultGroups)
 	}
 	checked.expectReportCount(manifest.TrialGroup, 3)
 	if group := successor.readFormerGroup(formatEvaluatorID(0)); group != manifest.TrialGroup {

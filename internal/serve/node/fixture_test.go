@@ -69,7 +69,7 @@ func TestDataDirectoriesOfEveryReleaseOpen(t *testing.T) {
 
 // expectFixture checks the content of the data directories, and that the next epoch applies each unpublished update once.
 func (c *testCluster) expectFixture(manifest fixtureManifest) {
-	c.expectContent(manifest.Content)
+	c.expectContent(manifest.Content, manifest.Content.Groups)
 	c.expectReceipts(manifest.PublishedReceipts)
 	c.expectReceipts(manifest.UnpublishedReceipts)
 	publishedCount, unpublishedCount := len(manifest.PublishedReceipts), len(manifest.UnpublishedReceipts)
@@ -88,7 +88,7 @@ func (c *testCluster) expectFixture(manifest fixtureManifest) {
 		}
 	}
 	if manifest.NamedTasks != nil {
-		c.expectFixtureTasks(manifest.NamedTasks)
+		c.expectFixtureTasks(manifest.NamedTasks, manifest.Content.Groups)
 	}
 }
 
@@ -99,7 +99,7 @@ func TestBackupOfEveryReleaseRestores(t *testing.T) {
 		event, err := c.getCoordinator(1).Restore(c.ctx, bytes.NewReader(backup))
 		require.NoError(t, err)
 		manifest.Content.Events = append(manifest.Content.Events, event)
-		c.expectContent(manifest.Content)
+		c.expectContent(manifest.Content, manifest.Content.Groups)
 		c.expectReceipts(manifest.PublishedReceipts)
 		c.expectUpdateCounts(len(manifest.PublishedReceipts), len(manifest.PublishedReceipts))
 	})
@@ -214,10 +214,10 @@ func (p publishedContent) encodeStoredFields() []byte {
 }
 
 // expectContent compares JSON, which ignores the white space that the manifest adds to each json.RawMessage.
-func (c *testCluster) expectContent(expected publishedContent) {
+func (c *testCluster) expectContent(expected publishedContent, defaultGroups []groupContent) {
 	c.Helper()
 	actual := c.readPublishedContent()
-	expected.Groups = c.replaceReleasedUpdates(expected.Groups)
+	expected.Groups = c.replaceReleasedUpdates(expected.Groups, defaultGroups)
 	actualJSON, expectedJSON := actual.encodeStoredFields(), expected.encodeStoredFields()
 	if !slices.Equal(actualJSON, expectedJSON) {
 		c.Errorf("content is\n%s\nexpected\n%s", actualJSON, expectedJSON)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -36,21 +37,24 @@ func (c *testCluster) readAppliedUpdates(group uint64) []float32 {
 	return candidate
 }
 
-// replaceReleasedUpdates returns groups as readAppliedUpdates shows them without audit. A buffered update keeps its exact value.
-// A released one gets the candidate's, which the optimizer has scaled, if that has the same sign.
-func (c *testCluster) replaceReleasedUpdates(groups []groupContent) []groupContent {
+// replaceReleasedUpdates returns groups as readAppliedUpdates shows them without audit. A buffered update keeps its value.
+// A released one has the value that defaultGroups serve for an update of its weight, since all tasks of a fixture take the same step.
+func (c *testCluster) replaceReleasedUpdates(groups, defaultGroups []groupContent) []groupContent {
 	if require.Value(c.getCoordinator(2).GetSettings(c.ctx)).Audit {
 		return groups
+	}
+	servedValues := map[float32]float32{}
+	for _, group := range defaultGroups {
+		for marker, value := range group.ServedModel {
+			servedValues[group.WorkingModel[marker]] = value
+		}
 	}
 	groups = slices.Clone(groups)
 	for index := range groups {
 		group := &groups[index]
-		candidate, buffer := c.readCandidateAndBuffer(group.ID)
 		group.WorkingModel = maps.Clone(group.WorkingModel)
 		for marker, value := range group.WorkingModel {
-			if value*candidate[marker] > 0 {
-				group.WorkingModel[marker] = candidate[marker] + buffer[marker]
-			}
+			group.WorkingModel[marker] = cmp.Or(servedValues[value], value)
 		}
 	}
 	return groups

@@ -76,13 +76,13 @@ func TestPayloadRegainsThirdCopyAfterRestartOfIngress(t *testing.T) {
 }
 
 func TestProbeNamesNodeThatLacksFragments(t *testing.T) {
-	const syncDelay, expected = 9500 * time.Millisecond, "nodes [3] lack payload fragments"
+	const syncDelay, expected = 7500 * time.Millisecond, "nodes [3] lack payload fragments"
 	t.Run("from the ingress", func(t *testing.T) { checkProbeWithSlowNode(t, 1, syncDelay, expected) })
 	t.Run("from another node", func(t *testing.T) { checkProbeWithSlowNode(t, 2, syncDelay, expected) })
 }
 
 func TestProbeWaitsForFragmentsOfSaturatedNode(t *testing.T) {
-	checkProbeWithSlowNode(t, 2, 3*time.Second, "")
+	checkProbeWithSlowNode(t, 2, 6500*time.Millisecond, "")
 }
 
 func checkProbeWithSlowNode(t *testing.T, probingNodeID uint64, syncDelay time.Duration, expectedReason string) {

@@ -56,15 +56,17 @@ func TestConvergedGroupTrainsRarelyUntilItDrifts(t *testing.T) {
 		t.Fatalf("the converged group took %d of %d updates, and is at the distance %.3f", convergedCount, 96*60, distance)
 	}
 	tensor.Axpy(1, f.drawPoint(nil, 0.5), large.optimum)
-	// It converges again within these two days, so the count is that of its busiest 12 hours.
-	driftingCount := 0
-	for range 4 {
-		driftingCount = max(driftingCount, 4*f.runPacedRounds(24, 0.5, large, small)[0])
+	// The group converges again on the first of these two days, and so trains rarely on the second.
+	var counts [4]int
+	var distances [4]float64
+	for index := range counts {
+		counts[index], distances[index] = f.runPacedRounds(24, 0.5, large, small)[0], f.measureServedDistance(large)
 	}
-	if distance := f.measureServedDistance(large); driftingCount < 10*convergedCount || distance > 0.05 {
-		t.Errorf("the drifting group took updates at the rate %d after %d, and is at the distance %.3f; expected 10 times that rate and at most 0.05",
-			driftingCount, convergedCount, distance)
-	}
+	require.True(t, counts[0]+counts[1]+counts[2]+counts[3] >= 4*convergedCount && 4*max(counts[0], counts[1]) >= 10*convergedCount,
+		"the drifting group took %v updates in each 12 hours, after %d in two days; expected 4 times as many, at 10 times the rate",
+		counts, convergedCount)
+	require.True(t, distances[1] <= 0.1 && distances[3] <= 0.05,
+		"the distances after each 12 hours are %.3f, expected at most 0.1 after one day and 0.05 after two", distances)
 }
 
 func TestPacingRetiresNoGroupAndAdmitsANewCommunity(t *testing.T) {
