@@ -1,6 +1,6 @@
 # A slow release showed no progress
 
-**Found by** CI: `TestSlowEpochThatProgressesIsNeitherRepeatedNorStalled` failed in 21 of 75 runs.
+**Found by** CI: `TestSlowEpochThatProgressesIsReportedButRefusesNoUpload` failed in 21 of 75 runs.
 
 **Cause.** An owner reported progress after each seed. A release can read 16 candidates for the trunk in one step, which takes 8 s at the test's 0.5 s for each read.
 After 5 s without progress the leader cancelled the attempt, and repeated it with a longer timeout. Some runs then stalled, and refused uploads.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/consensus"
+	"github.com/acfl/acfl/internal/epoch/capacity"
 )
 
 // GetStatus returns this node's local state. It needs no quorum.
@@ -53,7 +54,10 @@ func (c *Coordinator) GetStatus() api.Status {
 		})
 	}
 	status.Alarms = append(status.Alarms, c.listDiskAlarms()...)
-	if delay, isStalled := c.Epochs.CheckProgress(); isStalled {
+	// An overdue epoch is reported even if it progresses, and its task therefore still accepts uploads.
+	delay, isStalled := c.Epochs.CheckProgress()
+	if sealedDuration := c.Ledger.GetPublicationDelay(); isStalled || sealedDuration > capacity.StallTimeout {
+		delay = max(delay, sealedDuration)
 		status.StalledEpoch = view.Catalog.Version + 1
 		status.Alarms = append(status.Alarms,
 			fmt.Sprintf("epoch %d is unpublished after %.0f s; the leader's log names the cause", status.StalledEpoch, delay.Seconds()))

@@ -68,13 +68,14 @@ func runSlowEpoch(t *testing.T, observe func(c *testCluster, second int)) (failu
 	return failureCount
 }
 
-func TestSlowEpochThatProgressesIsNeitherRepeatedNorStalled(t *testing.T) {
+func TestSlowEpochThatProgressesIsReportedButRefusesNoUpload(t *testing.T) {
 	failureCount := runSlowEpoch(t, func(c *testCluster, second int) {
 		for id := range c.nodes {
 			node := c.getCoordinator(id)
 			_, err := node.AdmitUpload(c.ctx, "new client", 1)
-			require.True(c, err == nil && node.GetStatus().StalledEpoch == 0,
-				"after %d s, node %d has the stalled epoch %d and the refusal %v", second, id, node.GetStatus().StalledEpoch, err)
+			isOverdue, epoch := node.Ledger.GetPublicationDelay() > 30*time.Second, node.GetStatus().StalledEpoch
+			require.True(c, err == nil && (epoch != 0) == isOverdue,
+				"after %d s, node %d has the stalled epoch %d and the refusal %v", second, id, epoch, err)
 		}
 	})
 	require.True(t, failureCount == 0, "%d attempts failed, expected 0", failureCount)
