@@ -303,15 +303,21 @@ func (h *registryHistory) checkOffers() {
 		} else {
 			h.t.Fatalf("a client of group %d is offered entry %v at version %d after it has received %v", group, offer, h.Version, latest)
 		}
+		token := cmp.Or(deployment.Received, device.client.Received.String())
 		if !device.client.Decides {
+			// An application can change from the separate steps to rounds.
+			device.client = registry.NewDecidingClient("", token)
+			device.client.Decides = slices.Index(h.devices, device)%6 == 0 && h.Version%8 == 0
 			continue
 		}
 		if h.selectModel(group, registry.Client{Signature: device.client.Signature, Decides: true}).Offer.ID != offer {
 			h.eventCounts["barred offer"]++
 		}
 		incumbent := drawChoice(h.random, offer, offer, deployment.Head.ID, device.client.Incumbent)
-		token := cmp.Or(deployment.Received, device.client.Received.String())
 		device.client = registry.NewDecidingClient(incumbent.String(), token)
+		if slices.Index(h.devices, device)%6 == 0 {
+			device.client.Decides, device.client.Incumbent = false, registry.ID{}
+		}
 	}
 }
 

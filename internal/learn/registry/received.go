@@ -2,6 +2,7 @@ package registry
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/acfl/acfl/api"
 )
@@ -10,6 +11,16 @@ const receivedSeparator = "_"
 
 // Received has entries that a client has received, most recent first. The client stores it, so no node keeps state for it.
 type Received []ID
+
+// ParseReceived is the inverse of Received.String. It skips what is no ID.
+func ParseReceived(token string) (received Received) {
+	for text := range strings.SplitSeq(token, receivedSeparator) {
+		if id := ParseID(text); !id.IsInitial() {
+			received = append(received, id)
+		}
+	}
+	return received
+}
 
 // String returns the token that clients see. It omits the least recent entries beyond api.MaxReceivedBytes.
 func (r Received) String() string {

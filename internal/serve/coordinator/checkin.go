@@ -122,6 +122,8 @@ func selectDeployment(state *catalog.State, client *ledgerpb.Client, request api
 	var device registry.Client
 	if request.Decides {
 		device = registry.NewDecidingClient(request.Incumbent, request.Received)
+	} else {
+		device.Received = registry.ParseReceived(request.Received)
 	}
 	if len(request.Body) == 0 {
 		if group := state.View.ResolveClientGroup(client); group != 0 {
