@@ -60,7 +60,7 @@ func (e *exchange) receiveBody(body *spool.Body, maxBytes int64) (data []byte, e
 		return data, err
 	}
 	// The coordinator has not seen the request, so this is a refusal. The cause can name files, and is only logged.
-	return nil, fmt.Errorf("%w: %w", api.NewProblem(api.CodeOverloaded, "the node has no space for the body"), err)
+	return nil, fmt.Errorf("%w: %w", api.NewProblem(api.CodeOverloaded, "the node could not store the body"), err)
 }
 
 // handleOperatorBody is handleBody for an admin, who needs no task and whom client load must not lock out.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"strconv"
 	"strings"
 	"sync"
@@ -43,6 +44,8 @@ type Body struct {
 	buffer    []byte
 	path      string
 	isDeleted bool
+	// checksum is the CRC-32 of the bytes that were written to the file.
+	checksum uint32
 	// isLoaded means that the request holds the data, and releases its memory.
 	isLoaded bool
 }
@@ -146,6 +149,7 @@ func (b *Body) writeFile(data []byte) error {
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
+	b.checksum = crc32.Update(crc32.Update(b.checksum, crc32.IEEETable, b.buffer), crc32.IEEETable, data)
 	b.length.Add(int64(len(data)))
 	b.dropBufferLocked()
 	return nil
@@ -195,7 +199,18 @@ func (b *Body) Load(ctx context.Context) ([]byte, error) {
 		}
 		b.releaseMemory = func() { s.ownMemory.Release(byteCount) }
 	}
-	return b.readRange(0, length)
+	data, err := b.readRange(0, length)
+	if err == nil && crc32.ChecksumIEEE(data) != b.getChecksum() {
+		b.discard()
+		return nil, fmt.Errorf("%w: its file differs from the bytes that were written", ErrDiscarded)
+	}
+	return data, err
+}
+
+func (b *Body) getChecksum() uint32 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.checksum
 }
 
 func (b *Body) takeBuffer() (data []byte, isBuffered bool) {

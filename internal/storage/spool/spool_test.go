@@ -179,6 +179,22 @@ func TestOnlySlowBodyTouchesTheDisk(t *testing.T) {
 	})
 }
 
+func TestDamagedFileIsNotLoaded(t *testing.T) {
+	runCluster(t, 1<<30, 1<<30, func(t *testing.T, c *testCluster) {
+		body := c.spools[0].NewBody("slow", 2000)
+		require.Value(body.Write(make([]byte, 1000)))
+		time.Sleep(spillDelay + time.Millisecond)
+		require.Value(body.Write(make([]byte, 1000)))
+		file := require.Value(c.spools[0].FS.OpenReadWrite(body.path, vfs.WriteCategoryUnspecified))
+		require.Value(file.WriteAt([]byte{1}, 500))
+		require.NoError(t, file.Close())
+		_, err := body.Load(t.Context())
+		require.ErrorIs(t, err, ErrDiscarded)
+		body.Close(true)
+		require.True(t, countStoredBytes(c.spools[0]) == 0, "the damaged file is kept")
+	})
+}
+
 func TestFilesYieldToTheReserveOldestFirst(t *testing.T) {
 	runCluster(t, 1<<30, 1<<30, func(t *testing.T, c *testCluster) {
 		storePartialBody(c.spools[1], "older")
