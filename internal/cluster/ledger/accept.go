@@ -134,9 +134,11 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 	update := accept.Update
 	update.Group = l.view.ResolveGroup(update.Group).Id
 	update.Balance, update.WasErased = l.view.ComputeBalance(previous), previous.ErasedEpoch != 0
+	// The groups of a restored catalog have counted no client whose updates were all removed.
+	isFirst := previous.Index == 0 || l.view.isUpdateRemoved(previous.FirstIndex)
 	// A private task's sizes would count only its cohort, so they stay estimates.
 	if l.view.HasFormat6() && !l.view.IsPrivate() {
-		update.GapSeconds = new(grouping.ComputeGap(previous.TaskTimeMilliseconds, l.view.GetSealedTaskTime(), previous.Index == 0))
+		update.GapSeconds = new(grouping.ComputeGap(previous.TaskTimeMilliseconds, l.view.GetSealedTaskTime(), isFirst))
 		if update.PreviousGroup = 0; previous.Group != update.Group {
 			update.PreviousGroup = previous.Group
 		}
@@ -145,7 +147,12 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 	l.view.Counters.Activity.RemoveClient(previous.Index)
 	if previous.Index == 0 {
 		l.view.Counters.Clients++
-		update.FormerGroup = previous.FormerGroup
+	}
+	firstIndex := previous.FirstIndex
+	if isFirst {
+		if update.FormerGroup = previous.FormerGroup; l.view.HasFormat6() {
+			firstIndex = l.view.Counters.Accepted
+		}
 	}
 	client := &ledgerpb.Client{
 		Sequence:   accept.Sequence,
@@ -153,6 +160,7 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 		Group:      update.Group,
 		Epoch:      l.view.GetOpenEpoch(),
 		Index:      l.view.Counters.Accepted,
+		FirstIndex: firstIndex,
 		Balance:    update.Balance,
 		Window:     accept.Window,
 

@@ -143,6 +143,13 @@ func (l *Ledger) dropUnpublishedRecords(store kv.Store) {
 	l.view.SealedUpdates, l.view.UnsealedBatches, l.view.SealedReports, l.sealedKeys, l.openKeys = nil, nil, nil, nil, nil
 }
 
+// isUpdateRemoved is false for the index 0, and so in format 5 for every Client.FirstIndex.
+func (v *View) isUpdateRemoved(index uint64) bool {
+	return slices.ContainsFunc(v.Control.Task.RemovedRanges, func(removed *ledgerpb.IndexRange) bool {
+		return removed.After < index && index <= removed.Last
+	})
+}
+
 // countRemovedUpdates returns the number of updates that v has and catalog lacks. ranges are the next Task.RemovedRanges.
 func (v *View) countRemovedUpdates(catalog *ledgerpb.Catalog, ranges []*ledgerpb.IndexRange) (count uint64) {
 	for _, added := range ranges {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"testing"
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
@@ -49,6 +50,37 @@ func TestReplacementDropsUnpublishedUpdatesAndFencesEarlierCommands(t *testing.T
 	h.runEpoch()
 	expected := Counters{Accepted: 3, Applied: 1, Discarded: 2, Clients: 3}
 	require.True(t, h.GetView().Counters == expected, "the counters are %+v, expected %+v", h.GetView().Counters, expected)
+}
+
+func TestClientIsNewOnceAfterAReplacementHasRemovedAllItsUpdates(t *testing.T) {
+	for _, formatVersion := range []uint32{BaseFormatVersion, FormatVersion} {
+		h := newHarnessWithFormat(t, formatVersion)
+		sendUpdate := func(clientID string, sequence uint64) *ledgerpb.Update {
+			accept := h.buildAccept(clientID, sequence, "body", 1)
+			if sequence == 1 {
+				writeClient(h.store, h.GetView().getNamespace(), accept.Update.Client, &ledgerpb.Client{FormerGroup: 2})
+			}
+			h.expectDecision(accept, Accepted)
+			var last *ledgerpb.Update
+			require.NoError(t, ScanUnpublishedUpdates(h.store, func(_ uint64, update *ledgerpb.Update) { last = update }))
+			h.runEpoch()
+			return last
+		}
+		sendUpdate("earlier", 1)
+		sendUpdate("later", 1)
+		sendUpdate("earlier", 2)
+		sendUpdate("later", 2)
+		h.beginReplacement()
+		replacement := h.buildReplacement()
+		replacement.GetReplaceTask().AcceptedUpdateCount = 1
+		h.expectApplied(replacement)
+		for index, clientID := range []string{"earlier", "later", "earlier", "later"} {
+			update, isNew := sendUpdate(clientID, uint64(3+index)), index == 1 && formatVersion == FormatVersion
+			require.True(t, (update.FormerGroup == 2) == isNew && (update.GetGapSeconds() == math.MaxUint32) == isNew,
+				"format %d, update %d is %v, expected a first update: %t", formatVersion, index, update, isNew)
+		}
+		require.True(t, h.GetView().Counters.Clients == 2, "the counters are %+v, expected 2 clients", h.GetView().Counters)
+	}
 }
 
 func TestReplacementIsRejectedUnlessItAccountsForEveryErasure(t *testing.T) {

@@ -1873,7 +1873,7 @@ type Update struct {
 	CohortMember bool `protobuf:"varint,50,opt,name=cohort_member,json=cohortMember,proto3" json:"cohort_member,omitempty"`
 	// Set by the ledger if Client.erased_epoch is.
 	WasErased bool `protobuf:"varint,51,opt,name=was_erased,json=wasErased,proto3" json:"was_erased,omitempty"`
-	// Set by the ledger in a client's first update: Client.former_group.
+	// Set by the ledger in the update with Client.first_index, or else in a client's first one: Client.former_group.
 	FormerGroup uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
 	// Opaque to the ledger: the size of the body, or 0 if it is unknown.
 	BodyBytes uint32 `protobuf:"varint,90,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
@@ -3190,8 +3190,10 @@ type Client struct {
 	DeclaredDigest uint32 `protobuf:"fixed32,12,opt,name=declared_digest,json=declaredDigest,proto3" json:"declared_digest,omitempty"`
 	// The task time of the last accepted update.
 	TaskTimeMilliseconds uint64 `protobuf:"varint,120,opt,name=task_time_milliseconds,json=taskTimeMilliseconds,proto3" json:"task_time_milliseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From format 6 on, the index of the client's first update that no restore had removed by its last one. 0 if it is unknown.
+	FirstIndex    uint64 `protobuf:"varint,240,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Client) Reset() {
@@ -3325,6 +3327,13 @@ func (x *Client) GetDeclaredDigest() uint32 {
 func (x *Client) GetTaskTimeMilliseconds() uint64 {
 	if x != nil {
 		return x.TaskTimeMilliseconds
+	}
+	return 0
+}
+
+func (x *Client) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
 	}
 	return 0
 }
@@ -5094,7 +5103,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"L\n" +
 	"\vClientEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
-	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\x85\x04\n" +
+	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xa7\x04\n" +
 	"\x06Client\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vbody_digest\x18\x02 \x01(\fR\n" +
@@ -5112,7 +5121,9 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	" \x01(\x04R\funblockCount\x12C\n" +
 	"\x1eblock_change_unix_milliseconds\x18\v \x01(\x03R\x1bblockChangeUnixMilliseconds\x12'\n" +
 	"\x0fdeclared_digest\x18\f \x01(\aR\x0edeclaredDigest\x124\n" +
-	"\x16task_time_milliseconds\x18x \x01(\x04R\x14taskTimeMilliseconds\"7\n" +
+	"\x16task_time_milliseconds\x18x \x01(\x04R\x14taskTimeMilliseconds\x12 \n" +
+	"\vfirst_index\x18\xf0\x01 \x01(\x04R\n" +
+	"firstIndex\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf0\x06\n" +
