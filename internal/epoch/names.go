@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 
 	"github.com/acfl/acfl/api"
@@ -67,7 +68,7 @@ func (n *nameEditor) transferName(cause engine.Event) (events []*ledgerpb.Event)
 	if name == "" || n.getName(target) != "" {
 		return nil
 	}
-	evidence := fmt.Appendf(nil, `{"cause":%q}`, cause.Type)
+	evidence := fmt.Appendf(nil, `{"cause":%q}`, getCauseType(cause))
 	if current := n.liveGroups[name]; current != 0 {
 		if n.view.GetLabel(n.view.ResolveGroup(source).GetId()).Name != name {
 			return nil // An operator has given the name to an unrelated group.
@@ -75,4 +76,15 @@ func (n *nameEditor) transferName(cause engine.Event) (events []*ledgerpb.Event)
 		events = append(events, n.setName(current, "", cause.ByOperator, evidence))
 	}
 	return append(events, n.setName(target, name, cause.ByOperator, evidence))
+}
+
+// getCauseType returns the type of event, or that of a rollback for the split by which one returns a merged group.
+func getCauseType(event engine.Event) api.EventType {
+	var evidence struct {
+		RestoredGroup uint64 `json:"restored_group"`
+	}
+	if json.Unmarshal(event.Evidence, &evidence) == nil && evidence.RestoredGroup != 0 {
+		return api.EventRollback
+	}
+	return event.Type
 }

@@ -17,4 +17,11 @@
 
 **Tests.** Four cases of `TestPageDescribesGroupsCorrectly`, `TestTableShowsThreeMetricsWithoutClipping`, `TestFailedRenameIsNotReportedOnAnotherGroup`, `TestRootRedirectsToDashboard`, and the cases `tokens`, `restored clients` and `recreated cluster` of `TestPageOnRealNodes`, which had asserted three of the wrong texts.
 
-**Not changed.** When a rollback moves a name, the rename events name the split that it consists of as their cause.
+**Two remainders**, found when a model that had not written the fixes repeated the steps on real nodes:
+
+| Symptom | Cause | Fix | Case of `TestPageOnRealNodes`, seen to fail |
+|---|---|---|---|
+| The waiting node's reason was only "node 3 is starting" | The first test had supplied the reason itself. A real probe returned the node's state, and not its alarm | The probe's reply has the alarms, also in `acfl cluster status` | `waiting node` |
+| "The split removed the name" after a rollback | A rollback returns a group by a split event, whose type the rename took as its cause | The cause is the rollback. Stored events keep their text | `returned name` |
+
+The case `replacement` confirms in the browser that [a restore is the latest release](replacement-is-no-release.md).

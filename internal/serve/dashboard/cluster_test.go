@@ -2,6 +2,7 @@ package dashboard_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -90,6 +91,7 @@ func TestPageOnRealNodes(t *testing.T) {
 		"node failures": testNodeFailures, "recreated cluster": testRecreatedCluster, "200 groups": testManyGroups, "tokens": testTokens,
 		"several tasks": testSeveralTasks, "new base model": testNewBaseModel,
 		"back/forward cache": testBackForwardCache, "commands": testCommandsNameTask, "restored clients": testRestoredClients,
+		"replacement": testReplacementIsLatestRelease, "returned name": testRollbackReturnsName, "waiting node": testWaitingNode,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -156,6 +158,16 @@ func testNodeFailures(t *testing.T, executable string) {
 	p.waitForTexts("#groups bdi", markup)
 	c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":false}`)})
 	p.waitForTexts("#alarms b")
+}
+
+// With three voters, a restarted node waits for both others.
+func testWaitingNode(t *testing.T, executable string) {
+	c := startCluster(t, localcluster.Options{Executable: executable, NodeCount: 3}, 4)
+	c.createTask()
+	p := c.openPage(2)
+	require.NoError(t, errors.Join(c.Kill(1), c.Kill(3), c.Restart(3)))
+	p.waitForMatch("#nodes", "node 1 unreachable.*node 3 unavailable")
+	p.waitForMatch("#alarms li", `Node 3 is not serving:[^|]*waits for nodes \[1\]`)
 }
 
 func testRecreatedCluster(t *testing.T, executable string) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -70,6 +71,10 @@ func (n *Node) probeMember(ctx context.Context, member *api.Member) error {
 
 func (n *Node) handleCheckServing(ctx context.Context, _ uint64, _ []byte) ([]byte, error) {
 	if err := n.CheckReady(); err != nil {
+		// The alarms name the cause, such as the peers for which a restarted node waits.
+		if alarms := n.ledger.Replica.GetStatus().Alarms; len(alarms) > 0 {
+			return nil, fmt.Errorf("%w: %s", err, strings.Join(alarms, "; "))
+		}
 		return nil, err
 	}
 	if err := n.ledger.Replica.WaitForRead(ctx); err != nil {
