@@ -21,7 +21,7 @@ const (
 	// a fine-tuned model under HeaderHeadEntry, which defaults to HeaderEntry.
 	HeaderHeadURL   = "Acfl-Head-Url"
 	HeaderHeadEntry = "Acfl-Head-Entry"
-	// HeaderWithdrawn with the value HeaderTrue states that a rollback withdrew the entry of HeaderIncumbent.
+	// HeaderWithdrawn with the value HeaderTrue states that a rollback, or a restore over the live task, withdrew the entry of HeaderIncumbent.
 	HeaderWithdrawn = "Acfl-Withdrawn"
 
 	HeaderTrue = "1"

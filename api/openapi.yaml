@@ -552,7 +552,7 @@ paths:
     delete:
       operationId: erase_client
       tags: [operators]
-      summary: Delete what the cluster holds about a client, except what deduplication needs and what its updates added to the models
+      summary: Delete what the cluster holds about a client, except its block, what deduplication needs, and its part of models, sums and shared centroids
       security: [admin: []]
       parameters: [$ref: "#/components/parameters/ClientID"]
       responses: *emptyResponses

@@ -236,7 +236,8 @@ func (a *Admin) UnblockClient(ctx context.Context, clientID string) error {
 	return a.changeClient(ctx, http.MethodDelete, clientID, "/block")
 }
 
-// EraseClient deletes what the cluster holds about the client, except what deduplication needs.
+// EraseClient deletes what the cluster holds about the client, except its block, what deduplication needs,
+// and its part of models, sums and shared centroids.
 func (a *Admin) EraseClient(ctx context.Context, clientID string) error {
 	return a.changeClient(ctx, http.MethodDelete, clientID, "")
 }

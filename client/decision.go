@@ -27,8 +27,8 @@ const (
 
 // Decision is the result of the device rule.
 type Decision struct {
-	// Best is the model to deploy. On the device's data it is at most 1% worse than the previous decision's model and
-	// than the initial model. The caller owns it, unless Options.ShareModels is set.
+	// Best is the model to deploy. On the device's data it is no worse than the initial model, and at most 1% worse than
+	// the previous decision's. The caller owns it, unless Options.ShareModels is set.
 	Best       Parameters
 	BestSource ModelSource
 	// Reason explains BestSource in one sentence. Its wording can change between releases.

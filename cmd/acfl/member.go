@@ -50,7 +50,8 @@ A node that keeps its address needs no command: with an empty data directory it 
 		Long:  "Remove a node permanently from the cluster, and from the inventory of the operator directory.",
 	}, "removed", func(call operatorCall, nodeID uint64) error { return removeMember(call, nodeID, isLost) })
 	remove.Flags().BoolVar(&isLost, "lost", false,
-		"give up the disk of a stopped node, without waiting for a stalled task or a repair; data that only it holds is lost")
+		"give up the disk of a stopped node, without waiting for a stalled task or a repair; "+
+			"it counts as a lost disk until \"acfl cluster status\" succeeds")
 	return newParentCommand("member", "List or change the nodes of the cluster", list, add, replace, remove)
 }
 

@@ -17,7 +17,7 @@ func (c *Coordinator) AddMember(ctx context.Context, member api.Member) error {
 	})
 }
 
-// ReplaceMember moves a member to a new machine with an empty disk.
+// ReplaceMember moves a member to a new address, with its old disk or an empty one.
 func (c *Coordinator) ReplaceMember(ctx context.Context, member api.Member) error {
 	return c.changeMembers(ctx, func(ctx context.Context) error {
 		return c.Ledger.Replica.ReplaceMember(ctx, member.NodeID, member.PeerAddress)

@@ -86,7 +86,7 @@ class RoundResult:
 def run_round(client: Client, learner: Learner, local_tensors: Collection[str] = ()) -> RoundResult:
     """Ask whether to train; if invited, train and upload one update. Load the model to deploy.
 
-    On the device's data, that model is at most 1% worse than the last one and the initial model.
+    On the device's data it is no worse than the initial model, and at most 1% worse than the last.
     A deferred round at most refreshes the model. So does one whose upload is the update of an
     interrupted round. Neither computes a signature or trains.
 

@@ -77,10 +77,11 @@ public final class Client implements Closeable {
 
   /**
    * Asks, trains and uploads one update unless it is deferred, and leaves the model to deploy in
-   * learner. By {@link Learner#computeLoss} it is at most 1% worse than the previous round's and
-   * the initial model. If the outbox holds the update of an interrupted round, that update is this
-   * round's upload. After an exception learner holds the model of {@link
-   * Learner#exportFrozenTensors}.
+   * learner. By {@link Learner#computeLoss} it is no worse than the initial model, and at most 1%
+   * worse than the previous round's.
+   *
+   * <p>If the outbox holds the update of an interrupted round, that update is this round's upload.
+   * After an exception learner holds the model of {@link Learner#exportFrozenTensors}.
    */
   public RoundResult runRound(Learner learner) throws IOException {
     return runExclusively(
