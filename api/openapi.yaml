@@ -586,6 +586,20 @@ paths:
           application/json:
             schema: {$ref: "#/components/schemas/VerifiedBackup"}
       responses: *emptyResponses
+  /v1/groups/{id}/publication:
+    put:
+      operationId: record_publication
+      tags: [operators]
+      summary: Record a model of the group before it becomes public
+      description: It is refused with `operation_rejected` unless it is the last recorded model, or its contribution version follows that one's version.
+      security: [admin: []]
+      parameters:
+        - $ref: "#/components/parameters/ID"
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Head"}
+      responses: *emptyResponses
   /v1/restore:
     post:
       operationId: restore_backup
@@ -885,6 +899,7 @@ components:
         spare_seed_count: {type: integer}
         withdrawals: {type: array, items: {$ref: "#/components/schemas/Withdrawal"}}
         replaced_version: {type: integer, description: A restore over the live task has withdrawn every entry of an earlier version}
+        published_versions: {type: object, additionalProperties: {type: integer}, description: "By group ID, the version of the last model that any publisher has recorded"}
     Withdrawal:
       type: object
       description: A rollback has withdrawn the entries of a Head that sort bytewise above `after`, up to and including `last`

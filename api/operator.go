@@ -14,6 +14,8 @@ type GroupList struct {
 	Withdrawals []Withdrawal `json:"withdrawals,omitempty"`
 	// ReplacedVersion is the version at which a backup last replaced the live task, which withdrew every earlier entry, or 0.
 	ReplacedVersion uint64 `json:"replaced_version,omitempty"`
+	// PublishedVersions has, by group, the Head.Version of the last model that any publisher has recorded.
+	PublishedVersions map[uint64]uint64 `json:"published_versions,omitempty"`
 }
 
 // Group describes a live seed that serves clients.

@@ -145,6 +145,16 @@ func (a *Admin) ExportPublicModel(ctx context.Context, group uint64, encoding ap
 	return a.downloadModel(ctx, fmt.Sprintf("/v1/groups/%d/public-model", group), header)
 }
 
+// RecordPublication must succeed before head, a model of group, becomes public.
+// It fails with api.CodeOperationRejected if too few clients separate that model from another public one.
+func (a *Admin) RecordPublication(ctx context.Context, group uint64, head api.Head) (err error) {
+	r := a.newRequest(http.MethodPut, fmt.Sprintf("/v1/groups/%d/publication", group), jsonContentType)
+	if r.body, err = json.Marshal(head); err != nil {
+		return err
+	}
+	return a.sender.sendRequest(ctx, r)
+}
+
 // ExportReference returns the initial model's trainable tensors, in api.ReferenceCompact.
 func (a *Admin) ExportReference(ctx context.Context) ([]byte, error) {
 	return a.downloadBody(ctx, referenceBody.path)

@@ -23,7 +23,7 @@ func newModelPublishCommand() *cobra.Command {
 		Short: "Write the groups' models and a manifest for a static host",
 		Long: `Write the groups' models and a manifest for any static host or CDN, from which devices that do not train select a model.
 The files are public, so a model is written only after grouping.min_publication_clients further clients have trained it.
-The manifest records what was published: keep one directory for each task, and copy that to other hosts, the manifest last.`,
+Keep one directory for each task, and copy that to other hosts, the manifest last.`,
 	}
 	flags := command.Flags()
 	isWatching := flags.Bool("watch", false, "keep running; new groups and rollbacks are published within 10 s")

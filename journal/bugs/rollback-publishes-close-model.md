@@ -10,6 +10,6 @@
 
 **Rejected.** Republishing the restored model if exactly that file is still public. It needs an export and a comparison, and a checkpoint is rarely a published model.
 
-**Open.** An emptied or a second directory starts without a history, so its first models can be close to those of the other. That needs the publications in the ledger.
+An emptied or a second directory [had the same leak](second-directory-publishes-close-model.md).
 
 **Tests.** `TestEveryPublishedModelHasFurtherClients` no longer exempts replacements, and failed without the fix. Four tests that expected the immediate replacement now expect it after further clients.

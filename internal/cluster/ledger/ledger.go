@@ -122,6 +122,8 @@ func (l *Ledger) applyCommand(store kv.Store, command *ledgerpb.Command) (Result
 		l.deleteRetention(store, kind.DeleteRetention.Id)
 	case *ledgerpb.Command_RecordBackup:
 		l.updateControl(store, func(control *ledgerpb.Control) { control.VerifiedBackupUnixMilliseconds = kind.RecordBackup })
+	case *ledgerpb.Command_RecordPublication:
+		err = l.recordPublication(store, kind.RecordPublication)
 	case *ledgerpb.Command_RestartEpoch:
 		err = l.restartEpoch(store, kind.RestartEpoch)
 	case *ledgerpb.Command_RequestSeal:

@@ -20,6 +20,7 @@ func (c *Coordinator) ListGroups(ctx context.Context) (api.GroupList, error) {
 		return api.GroupList{}, err
 	}
 	list := state.ListGroups(func(group uint64) uint64 { return state.View.FindSeed(group).AppliedUpdateCount })
+	list.PublishedVersions = listPublishedVersions(c.Ledger.GetView())
 	positions, fleets := state.Pool.ComputeMapPositions(), describeFleets(state)
 	for index := range list.Groups {
 		group := &list.Groups[index]

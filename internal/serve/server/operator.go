@@ -94,6 +94,18 @@ func (s *Server) getGroupHistory(e *exchange) error {
 	return e.writeResult(e.coordinator.GetGroupHistory(e.ctx, group))
 }
 
+func (s *Server) recordPublication(e *exchange) error {
+	group, err := e.parsePathInteger("id")
+	if err != nil {
+		return err
+	}
+	var head api.Head
+	if err := s.readJSON(e, &head); err != nil {
+		return err
+	}
+	return e.writeNoContent(e.coordinator.RecordPublication(e.ctx, group, head))
+}
+
 func (s *Server) listEvents(e *exchange) (err error) {
 	parseParameter := func(name string, minimum uint64) (value uint64) {
 		if text := e.request.URL.Query().Get(name); text != "" && err == nil {

@@ -83,6 +83,7 @@ func (s *Server) listAPIRoutes() []route {
 		{"delete_task", "DELETE /v1/tasks/{name}", adminRoles, s.deleteTask},
 		{"get_working_model", "GET /v1/groups/{id}/working-model", adminRoles, s.getWorkingModel},
 		{"get_public_model", "GET /v1/groups/{id}/public-model", adminRoles, s.getPublicModel},
+		{"record_publication", "PUT /v1/groups/{id}/publication", adminRoles, s.recordPublication},
 		{"get_candidate_model", "GET /v1/groups/{id}/candidate-model", adminRoles, s.getCandidateModel},
 		{"run_operation", "POST /v1/operations", adminRoles, s.runOperation},
 		{"flush_updates", "POST /v1/flush", adminRoles, s.flushUpdates},

@@ -109,6 +109,7 @@ type Coordinator interface {
 	ListGroups(ctx context.Context) (api.GroupList, error)
 	SearchGroups(ctx context.Context, text string) (api.GroupMatchList, error)
 	GetGroupHistory(ctx context.Context, group uint64) (api.GroupHistory, error)
+	RecordPublication(ctx context.Context, group uint64, head api.Head) error
 	ListEvents(ctx context.Context, query api.EventQuery) (api.EventList, error)
 	GetStatus() api.Status
 	GetClientStatus(ctx context.Context, clientID string) (api.ClientStatus, error)

@@ -1,11 +1,11 @@
 // Package publish writes a task's models to a directory that any static host can serve.
 //
-// The manifest is the only state, so a publisher can stop at any point and another can continue. These invariants hold:
+// Its state is the manifest and the cluster's record of the public models, so a publisher can stop at any point and another can continue. These invariants hold:
 //
 //   - Every file that a manifest names is durable before it, and stays for Options.Retention after it.
 //   - Each manifest has a higher sequence than all before it.
 //   - A group's model holds updates of min_publication_clients distinct clients that the group applied after it released
-//     all its previously published models. Only a private task is exempt.
+//     all its previously published models, in any directory. Only a private task is exempt.
 //   - No manifest has a withdrawn model, or forgets a withdrawal.
 package publish
 
@@ -32,6 +32,7 @@ type Source interface {
 	GetGroupHistory(ctx context.Context, group uint64) (api.GroupHistory, error)
 	ExportTrainableTensors(ctx context.Context, group uint64, encoding api.Encoding) (api.Model, error)
 	ExportPublicModel(ctx context.Context, group uint64, encoding api.Encoding) (api.Model, error)
+	RecordPublication(ctx context.Context, group uint64, head api.Head) error
 	ExportReference(ctx context.Context) ([]byte, error)
 	ExportFrozenTensors(ctx context.Context) ([]byte, error)
 }
@@ -77,7 +78,7 @@ type Result struct {
 	// IsChanged is set if the call wrote a manifest.
 	IsChanged  bool `json:"changed"`
 	GroupCount int  `json:"group_count"`
-	// UpdatedGroups have a new model. WithheldGroups serve a model that too few further clients have contributed to.
+	// UpdatedGroups have a new model. WithheldGroups serve a model with too few further clients, or without matching statistics.
 	UpdatedGroups  []uint64 `json:"updated_groups"`
 	WithheldGroups []uint64 `json:"withheld_groups"`
 }
@@ -85,11 +86,13 @@ type Result struct {
 // pass is one call of Publish.
 type pass struct {
 	*Publisher
-	task           api.Task
-	version        uint64
-	live           []api.Group
-	previous, next api.Manifest
-	result         Result
+	task    api.Task
+	version uint64
+	live    []api.Group
+	// publishedVersions is that of api.GroupList.
+	publishedVersions map[uint64]uint64
+	previous, next    api.Manifest
+	result            Result
 }
 
 // Publish brings the directory up to date. Unless replacesModels is set, a published model changes only after a rollback.
@@ -165,6 +168,11 @@ func (s *pass) beginManifest(ctx context.Context) (err error) {
 		LatestVersions:       map[uint64]uint64{}, ReplacedVersion: max(s.previous.ReplacedVersion, list.ReplacedVersion),
 	}
 	maps.Copy(s.next.LatestVersions, s.previous.LatestVersions)
+	// Another directory, or a lost manifest, can have later models.
+	s.publishedVersions = list.PublishedVersions
+	for id, version := range list.PublishedVersions {
+		s.next.LatestVersions[id] = max(s.next.LatestVersions[id], version)
+	}
 	// The cluster forgets old rollbacks, and in a restore those since the backup.
 	for _, withdrawal := range list.Withdrawals {
 		if !slices.Contains(s.next.Withdrawals, withdrawal) {
@@ -260,15 +268,40 @@ func (s *pass) mayPublish(id uint64, head api.Head) bool {
 		return false
 	case s.task.Privacy != nil:
 		return head.Version > s.previous.LatestVersions[id] || s.next.FindGroup(id) == nil
+	case head.ContributionVersion > 0 && head.Version == s.publishedVersions[id] && head.Version == s.next.LatestVersions[id]:
+		// A copy of the last public model reveals nothing more.
+		published := s.next.FindGroup(id)
+		return published == nil || published.Version < head.Version
 	}
 	return head.ContributionVersion > s.next.LatestVersions[id]
 }
 
+// recordPublication reports whether head may become public. A concurrent publisher can have preceded this one.
+func (s *pass) recordPublication(ctx context.Context, id uint64, head api.Head) (bool, error) {
+	if s.task.Privacy != nil {
+		return true, nil
+	}
+	switch err := s.source.RecordPublication(ctx, id, head); {
+	case client.HasCode(err, api.CodeOperationRejected):
+		return false, nil
+	case client.HasCode(err, api.CodeNotFound):
+		// A node of release 0.4.0 keeps no record.
+		return true, nil
+	default:
+		return err == nil, err
+	}
+}
+
+// withholdModel lists the group id in the result, if its served model head is later than its published one.
+func (s *pass) withholdModel(id uint64, head api.Head) {
+	if published := s.next.FindGroup(id); head.Entry != "" && (published == nil || head.Version > published.Version) {
+		s.result.WithheldGroups = append(s.result.WithheldGroups, id)
+	}
+}
+
 func (s *pass) publishGroup(ctx context.Context, group api.Group, replacesModels bool) error {
 	if !s.mayPublish(group.ID, group.Head) {
-		if published := s.next.FindGroup(group.ID); group.Head.Entry != "" && (published == nil || group.Head.Version > published.Version) {
-			s.result.WithheldGroups = append(s.result.WithheldGroups, group.ID)
-		}
+		s.withholdModel(group.ID, group.Head)
 		return nil
 	}
 	if s.next.FindGroup(group.ID) != nil && !replacesModels {
@@ -281,8 +314,18 @@ func (s *pass) publishGroup(ctx context.Context, group api.Group, replacesModels
 	}
 	// The group can have released another model, or have been merged, since it was listed.
 	model, err := exportModel(ctx, group.ID, s.options.Encoding)
-	if err != nil || model.Group != group.ID || !s.mayPublish(group.ID, model.Head) {
+	if err != nil || model.Group != group.ID {
 		return err
+	}
+	isPermitted := s.mayPublish(group.ID, model.Head)
+	if isPermitted {
+		if isPermitted, err = s.recordPublication(ctx, group.ID, model.Head); err != nil {
+			return err
+		}
+	}
+	if !isPermitted {
+		s.withholdModel(group.ID, model.Head)
+		return nil
 	}
 	file, err := s.directory.writeFile(model.Body)
 	if err != nil {

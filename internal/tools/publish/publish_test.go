@@ -17,7 +17,6 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // fakeSource is a cluster whose models hold their own head.
@@ -25,6 +24,7 @@ type fakeSource struct {
 	task             api.Task
 	version, groupID uint64
 	fakeGroups
+	publishedVersions map[uint64]uint64
 	// beforeCall, if set, precedes each call. It can fail the call, or change the cluster.
 	beforeCall func() error
 }
@@ -48,6 +48,7 @@ func newFakeSource() *fakeSource {
 	return &fakeSource{
 		task:    api.Task{TaskID: "first", Tensors: []api.TensorSchema{{Name: "weight", DType: "F32", Shape: []int{1}, Trainable: true}}},
 		groupID: 2, fakeGroups: fakeGroups{heads: map[uint64][]api.Head{1: {{}}, 2: {{}}}, successors: map[uint64]uint64{}},
+		publishedVersions: map[uint64]uint64{},
 	}
 }
 
@@ -110,6 +111,7 @@ func (f *fakeSource) GetTask(context.Context) (api.Task, error) {
 func (f *fakeSource) ListGroups(context.Context) (api.GroupList, error) {
 	err := f.beginCall()
 	list := api.GroupList{Version: f.version, Withdrawals: f.withdrawals, ReplacedVersion: f.replacedVersion}
+	list.PublishedVersions = maps.Clone(f.publishedVersions)
 	for _, id := range slices.Sorted(maps.Keys(f.heads)) {
 		list.Groups = append(list.Groups, api.Group{ID: id, Head: f.getHead(id), Locales: []api.LocaleShare{{Locale: "de-CH", Share: 1}}})
 	}
@@ -150,6 +152,17 @@ func (f *fakeSource) ExportTrainableTensors(_ context.Context, id uint64, _ api.
 
 func (f *fakeSource) ExportPublicModel(context.Context, uint64, api.Encoding) (api.Model, error) {
 	return api.Model{}, errors.New("the task has no running statistics")
+}
+
+func (f *fakeSource) RecordPublication(_ context.Context, id uint64, head api.Head) error {
+	if err := f.beginCall(); err != nil {
+		return err
+	}
+	if last := f.publishedVersions[id]; head.Version != last && head.ContributionVersion <= last {
+		return api.NewProblem(api.CodeOperationRejected, "version %d is public", last)
+	}
+	f.publishedVersions[id] = head.Version
+	return nil
 }
 
 func (f *fakeSource) ExportReference(context.Context) ([]byte, error) {
@@ -497,7 +510,7 @@ func TestSecondDirectoryGetsNoModelOfFewFurtherClients(t *testing.T) {
 	require.True(t, len(first.Groups) == 1, "the first directory has the groups %+v", first.Groups)
 	source.releaseModel(1, 1)
 	second := require.Value(runPublisher(source, t.TempDir(), 0, true))
-	require.True(xfail.Mark(t), len(second.Groups) == 0, "the second directory has a model whose clients overlap the first one's")
+	require.True(t, len(second.Groups) == 0, "the second directory has a model whose clients overlap the first one's")
 }
 
 func TestLocalesIgnoreClientsWithoutHint(t *testing.T) {

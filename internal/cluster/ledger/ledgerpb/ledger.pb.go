@@ -70,7 +70,7 @@ func (x ChangeClient_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeClient_Action.Descriptor instead.
 func (ChangeClient_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // Command is the body of a Raft entry. Applying a command a second time changes nothing.
@@ -100,6 +100,7 @@ type Command struct {
 	//	*Command_ReplaceTask
 	//	*Command_UpgradeFormat
 	//	*Command_CompleteRepair
+	//	*Command_RecordPublication
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The task whose ledger applies the command. The default task has number 0.
 	TaskNumber    uint64 `protobuf:"varint,15,opt,name=task_number,json=taskNumber,proto3" json:"task_number,omitempty"`
@@ -340,6 +341,15 @@ func (x *Command) GetCompleteRepair() uint64 {
 	return 0
 }
 
+func (x *Command) GetRecordPublication() *Publication {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RecordPublication); ok {
+			return x.RecordPublication
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTaskNumber() uint64 {
 	if x != nil {
 		return x.TaskNumber
@@ -441,6 +451,11 @@ type Command_CompleteRepair struct {
 	CompleteRepair uint64 `protobuf:"varint,141,opt,name=complete_repair,json=completeRepair,proto3,oneof"`
 }
 
+type Command_RecordPublication struct {
+	// Adds to Task.publications. Since format 6.
+	RecordPublication *Publication `protobuf:"bytes,240,opt,name=record_publication,json=recordPublication,proto3,oneof"`
+}
+
 func (*Command_CreateTask) isCommand_Kind() {}
 
 func (*Command_AcceptBatch) isCommand_Kind() {}
@@ -482,6 +497,8 @@ func (*Command_ReplaceTask) isCommand_Kind() {}
 func (*Command_UpgradeFormat) isCommand_Kind() {}
 
 func (*Command_CompleteRepair) isCommand_Kind() {}
+
+func (*Command_RecordPublication) isCommand_Kind() {}
 
 // Part is a slice of an encoded Publish or CreateTask that exceeds a Raft entry. The last part applies that command.
 type Part struct {
@@ -1254,8 +1271,10 @@ type Task struct {
 	OriginId string `protobuf:"bytes,240,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	// The last other tasks whose backups have replaced this one, oldest first. Its backups continue theirs.
 	ContinuedSeries []*BackupSeries `protobuf:"bytes,241,rep,name=continued_series,json=continuedSeries,proto3" json:"continued_series,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last model of each group that any publisher has made public, oldest first.
+	Publications  []*Publication `protobuf:"bytes,242,rep,name=publications,proto3" json:"publications,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1393,6 +1412,75 @@ func (x *Task) GetContinuedSeries() []*BackupSeries {
 	return nil
 }
 
+func (x *Task) GetPublications() []*Publication {
+	if x != nil {
+		return x.Publications
+	}
+	return nil
+}
+
+// Publication has the values of api.Head for a model of group.
+type Publication struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Set only in a command.
+	ContributionVersion uint64 `protobuf:"varint,3,opt,name=contribution_version,json=contributionVersion,proto3" json:"contribution_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Publication) Reset() {
+	*x = Publication{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Publication) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Publication) ProtoMessage() {}
+
+func (x *Publication) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Publication.ProtoReflect.Descriptor instead.
+func (*Publication) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Publication) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Publication) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Publication) GetContributionVersion() uint64 {
+	if x != nil {
+		return x.ContributionVersion
+	}
+	return 0
+}
+
 // BackupSeries has the id and the origin_id of a Task.
 type BackupSeries struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1404,7 +1492,7 @@ type BackupSeries struct {
 
 func (x *BackupSeries) Reset() {
 	*x = BackupSeries{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1504,7 @@ func (x *BackupSeries) String() string {
 func (*BackupSeries) ProtoMessage() {}
 
 func (x *BackupSeries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1517,7 @@ func (x *BackupSeries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSeries.ProtoReflect.Descriptor instead.
 func (*BackupSeries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupSeries) GetTaskId() string {
@@ -1457,7 +1545,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1557,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1570,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IndexRange) GetAfter() uint64 {
@@ -1512,7 +1600,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1612,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1625,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Restore) GetBackupVersion() uint64 {
@@ -1577,7 +1665,7 @@ type Windows struct {
 
 func (x *Windows) Reset() {
 	*x = Windows{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1677,7 @@ func (x *Windows) String() string {
 func (*Windows) ProtoMessage() {}
 
 func (x *Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1690,7 @@ func (x *Windows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Windows.ProtoReflect.Descriptor instead.
 func (*Windows) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Windows) GetDurationMilliseconds() uint64 {
@@ -1649,7 +1737,7 @@ type AcceptBatch struct {
 
 func (x *AcceptBatch) Reset() {
 	*x = AcceptBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1749,7 @@ func (x *AcceptBatch) String() string {
 func (*AcceptBatch) ProtoMessage() {}
 
 func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1762,7 @@ func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptBatch.ProtoReflect.Descriptor instead.
 func (*AcceptBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcceptBatch) GetAccepts() []*Accept {
@@ -1707,7 +1795,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1807,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1820,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Accept) GetUpdate() *Update {
@@ -1803,7 +1891,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1903,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1916,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Observation) GetClient() *Client {
@@ -1889,7 +1977,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1989,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2002,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Update) GetClient() []byte {
@@ -2084,7 +2172,7 @@ type UpdateBatch struct {
 
 func (x *UpdateBatch) Reset() {
 	*x = UpdateBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2184,7 @@ func (x *UpdateBatch) String() string {
 func (*UpdateBatch) ProtoMessage() {}
 
 func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2197,7 @@ func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBatch.ProtoReflect.Descriptor instead.
 func (*UpdateBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateBatch) GetEpoch() uint64 {
@@ -2153,7 +2241,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2253,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2266,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Report) GetClient() []byte {
@@ -2272,7 +2360,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2372,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2385,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -2372,7 +2460,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2472,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2485,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Publish) GetEpoch() uint64 {
@@ -2484,7 +2572,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2584,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2597,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Tally) GetGroup() uint64 {
@@ -2558,7 +2646,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2658,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2671,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Operation) GetId() []byte {
@@ -2635,7 +2723,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2735,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2748,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Outcome) GetOperationId() []byte {
@@ -2704,7 +2792,7 @@ type ChangeClient struct {
 
 func (x *ChangeClient) Reset() {
 	*x = ChangeClient{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2804,7 @@ func (x *ChangeClient) String() string {
 func (*ChangeClient) ProtoMessage() {}
 
 func (x *ChangeClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2817,7 @@ func (x *ChangeClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClient.ProtoReflect.Descriptor instead.
 func (*ChangeClient) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeClient) GetOperationId() []byte {
@@ -2773,7 +2861,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2873,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2886,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Import) GetNamespace() uint32 {
@@ -2854,7 +2942,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2954,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2967,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Retention) GetId() uint32 {
@@ -2965,7 +3053,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3065,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3078,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SealRequest) GetEpoch() uint64 {
@@ -3025,7 +3113,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3125,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3138,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Advance) GetId() []byte {
@@ -3077,7 +3165,7 @@ type RestartEpoch struct {
 
 func (x *RestartEpoch) Reset() {
 	*x = RestartEpoch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3177,7 @@ func (x *RestartEpoch) String() string {
 func (*RestartEpoch) ProtoMessage() {}
 
 func (x *RestartEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3190,7 @@ func (x *RestartEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartEpoch.ProtoReflect.Descriptor instead.
 func (*RestartEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RestartEpoch) GetStamp() uint64 {
@@ -3122,7 +3210,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3222,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3235,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -3198,7 +3286,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3298,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3311,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -3349,7 +3437,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3449,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3462,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Erasure) GetClient() []byte {
@@ -3428,7 +3516,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3528,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3541,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -3586,7 +3674,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3598,7 +3686,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3611,7 +3699,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Repair) GetLastEpoch() uint64 {
@@ -3639,7 +3727,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3739,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3752,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -3748,7 +3836,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3848,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3861,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -3866,7 +3954,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3878,7 +3966,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3891,7 +3979,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -4064,7 +4152,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4164,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4177,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Base) GetEtag() string {
@@ -4143,7 +4231,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4155,7 +4243,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4168,7 +4256,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Entry) GetId() *EntryID {
@@ -4224,7 +4312,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4236,7 +4324,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4249,7 +4337,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EntryID) GetGroup() uint64 {
@@ -4283,7 +4371,7 @@ type FormerEntry struct {
 
 func (x *FormerEntry) Reset() {
 	*x = FormerEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4295,7 +4383,7 @@ func (x *FormerEntry) String() string {
 func (*FormerEntry) ProtoMessage() {}
 
 func (x *FormerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4308,7 +4396,7 @@ func (x *FormerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerEntry.ProtoReflect.Descriptor instead.
 func (*FormerEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FormerEntry) GetModel() []byte {
@@ -4335,7 +4423,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4347,7 +4435,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4360,7 +4448,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Withdrawal) GetAfter() *EntryID {
@@ -4391,7 +4479,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4403,7 +4491,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4416,7 +4504,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{46}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NamedVector) GetName() string {
@@ -4466,7 +4554,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4478,7 +4566,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4491,7 +4579,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{47}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -4569,7 +4657,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4581,7 +4669,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4594,7 +4682,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{48}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -4705,7 +4793,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[49]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +4805,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[49]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +4818,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{49}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -4821,7 +4909,8 @@ var File_internal_cluster_ledger_ledgerpb_ledger_proto protoreflect.FileDescript
 
 const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xf8\t\n" +
+	"-internal/cluster/ledger/ledgerpb/ledger.proto\x12\vacfl.ledger\"\xc4\n" +
+	"\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\vcreate_task\x18\x02 \x01(\v2\x17.acfl.ledger.CreateTaskH\x00R\n" +
@@ -4846,7 +4935,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rrecord_backup\x18\x82\x01 \x01(\x03H\x00R\frecordBackup\x12>\n" +
 	"\freplace_task\x18\x83\x01 \x01(\v2\x18.acfl.ledger.ReplaceTaskH\x00R\vreplaceTask\x12(\n" +
 	"\x0eupgrade_format\x18\x8c\x01 \x01(\bH\x00R\rupgradeFormat\x12*\n" +
-	"\x0fcomplete_repair\x18\x8d\x01 \x01(\x04H\x00R\x0ecompleteRepair\x12\x1f\n" +
+	"\x0fcomplete_repair\x18\x8d\x01 \x01(\x04H\x00R\x0ecompleteRepair\x12J\n" +
+	"\x12record_publication\x18\xf0\x01 \x01(\v2\x18.acfl.ledger.PublicationH\x00R\x11recordPublication\x12\x1f\n" +
 	"\vtask_number\x18\x0f \x01(\x04R\n" +
 	"taskNumberB\x06\n" +
 	"\x04kindJ\x04\b\x16\x10\x17J\x04\b\x14\x10\x15\"c\n" +
@@ -4921,7 +5011,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10continued_series\x18\xf1\x01 \x03(\v2\x19.acfl.ledger.BackupSeriesR\x0fcontinuedSeries\x1aE\n" +
 	"\x17FirstOmittedEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\f\"\x8d\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\f\"\xcc\x05\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -4939,7 +5029,12 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10replaced_version\x18\x82\x01 \x01(\x04R\x0freplacedVersion\x12?\n" +
 	"\x0eremoved_ranges\x18\x83\x01 \x03(\v2\x17.acfl.ledger.IndexRangeR\rremovedRanges\x12\x1c\n" +
 	"\torigin_id\x18\xf0\x01 \x01(\tR\boriginId\x12E\n" +
-	"\x10continued_series\x18\xf1\x01 \x03(\v2\x19.acfl.ledger.BackupSeriesR\x0fcontinuedSeries\"D\n" +
+	"\x10continued_series\x18\xf1\x01 \x03(\v2\x19.acfl.ledger.BackupSeriesR\x0fcontinuedSeries\x12=\n" +
+	"\fpublications\x18\xf2\x01 \x03(\v2\x18.acfl.ledger.PublicationR\fpublications\"p\n" +
+	"\vPublication\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
+	"\x14contribution_version\x18\x03 \x01(\x04R\x13contributionVersion\"D\n" +
 	"\fBackupSeries\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12\x1b\n" +
 	"\torigin_id\x18\x02 \x01(\tR\boriginId\"6\n" +
@@ -5284,7 +5379,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -5299,138 +5394,141 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*CreateTask)(nil),       // 10: acfl.ledger.CreateTask
 	(*ReplaceTask)(nil),      // 11: acfl.ledger.ReplaceTask
 	(*Task)(nil),             // 12: acfl.ledger.Task
-	(*BackupSeries)(nil),     // 13: acfl.ledger.BackupSeries
-	(*IndexRange)(nil),       // 14: acfl.ledger.IndexRange
-	(*Restore)(nil),          // 15: acfl.ledger.Restore
-	(*Windows)(nil),          // 16: acfl.ledger.Windows
-	(*AcceptBatch)(nil),      // 17: acfl.ledger.AcceptBatch
-	(*Accept)(nil),           // 18: acfl.ledger.Accept
-	(*Observation)(nil),      // 19: acfl.ledger.Observation
-	(*Update)(nil),           // 20: acfl.ledger.Update
-	(*UpdateBatch)(nil),      // 21: acfl.ledger.UpdateBatch
-	(*Report)(nil),           // 22: acfl.ledger.Report
-	(*Seal)(nil),             // 23: acfl.ledger.Seal
-	(*Publish)(nil),          // 24: acfl.ledger.Publish
-	(*Tally)(nil),            // 25: acfl.ledger.Tally
-	(*Operation)(nil),        // 26: acfl.ledger.Operation
-	(*Outcome)(nil),          // 27: acfl.ledger.Outcome
-	(*ChangeClient)(nil),     // 28: acfl.ledger.ChangeClient
-	(*Import)(nil),           // 29: acfl.ledger.Import
-	(*Retention)(nil),        // 30: acfl.ledger.Retention
-	(*SealRequest)(nil),      // 31: acfl.ledger.SealRequest
-	(*Advance)(nil),          // 32: acfl.ledger.Advance
-	(*RestartEpoch)(nil),     // 33: acfl.ledger.RestartEpoch
-	(*ClientEntry)(nil),      // 34: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 35: acfl.ledger.Client
-	(*Erasure)(nil),          // 36: acfl.ledger.Erasure
-	(*Control)(nil),          // 37: acfl.ledger.Control
-	(*Repair)(nil),           // 38: acfl.ledger.Repair
-	(*Counters)(nil),         // 39: acfl.ledger.Counters
-	(*Catalog)(nil),          // 40: acfl.ledger.Catalog
-	(*Seed)(nil),             // 41: acfl.ledger.Seed
-	(*Base)(nil),             // 42: acfl.ledger.Base
-	(*Entry)(nil),            // 43: acfl.ledger.Entry
-	(*EntryID)(nil),          // 44: acfl.ledger.EntryID
-	(*FormerEntry)(nil),      // 45: acfl.ledger.FormerEntry
-	(*Withdrawal)(nil),       // 46: acfl.ledger.Withdrawal
-	(*NamedVector)(nil),      // 47: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 48: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 49: acfl.ledger.Event
-	(*GroupSample)(nil),      // 50: acfl.ledger.GroupSample
-	nil,                      // 51: acfl.ledger.CreateTask.FirstOmittedEpochsEntry
-	nil,                      // 52: acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
-	nil,                      // 53: acfl.ledger.Retention.FirstOmittedEpochsEntry
+	(*Publication)(nil),      // 13: acfl.ledger.Publication
+	(*BackupSeries)(nil),     // 14: acfl.ledger.BackupSeries
+	(*IndexRange)(nil),       // 15: acfl.ledger.IndexRange
+	(*Restore)(nil),          // 16: acfl.ledger.Restore
+	(*Windows)(nil),          // 17: acfl.ledger.Windows
+	(*AcceptBatch)(nil),      // 18: acfl.ledger.AcceptBatch
+	(*Accept)(nil),           // 19: acfl.ledger.Accept
+	(*Observation)(nil),      // 20: acfl.ledger.Observation
+	(*Update)(nil),           // 21: acfl.ledger.Update
+	(*UpdateBatch)(nil),      // 22: acfl.ledger.UpdateBatch
+	(*Report)(nil),           // 23: acfl.ledger.Report
+	(*Seal)(nil),             // 24: acfl.ledger.Seal
+	(*Publish)(nil),          // 25: acfl.ledger.Publish
+	(*Tally)(nil),            // 26: acfl.ledger.Tally
+	(*Operation)(nil),        // 27: acfl.ledger.Operation
+	(*Outcome)(nil),          // 28: acfl.ledger.Outcome
+	(*ChangeClient)(nil),     // 29: acfl.ledger.ChangeClient
+	(*Import)(nil),           // 30: acfl.ledger.Import
+	(*Retention)(nil),        // 31: acfl.ledger.Retention
+	(*SealRequest)(nil),      // 32: acfl.ledger.SealRequest
+	(*Advance)(nil),          // 33: acfl.ledger.Advance
+	(*RestartEpoch)(nil),     // 34: acfl.ledger.RestartEpoch
+	(*ClientEntry)(nil),      // 35: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 36: acfl.ledger.Client
+	(*Erasure)(nil),          // 37: acfl.ledger.Erasure
+	(*Control)(nil),          // 38: acfl.ledger.Control
+	(*Repair)(nil),           // 39: acfl.ledger.Repair
+	(*Counters)(nil),         // 40: acfl.ledger.Counters
+	(*Catalog)(nil),          // 41: acfl.ledger.Catalog
+	(*Seed)(nil),             // 42: acfl.ledger.Seed
+	(*Base)(nil),             // 43: acfl.ledger.Base
+	(*Entry)(nil),            // 44: acfl.ledger.Entry
+	(*EntryID)(nil),          // 45: acfl.ledger.EntryID
+	(*FormerEntry)(nil),      // 46: acfl.ledger.FormerEntry
+	(*Withdrawal)(nil),       // 47: acfl.ledger.Withdrawal
+	(*NamedVector)(nil),      // 48: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 49: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 50: acfl.ledger.Event
+	(*GroupSample)(nil),      // 51: acfl.ledger.GroupSample
+	nil,                      // 52: acfl.ledger.CreateTask.FirstOmittedEpochsEntry
+	nil,                      // 53: acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
+	nil,                      // 54: acfl.ledger.Retention.FirstOmittedEpochsEntry
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	10, // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
-	17, // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
-	23, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
-	24, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
-	26, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
-	28, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
-	29, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
-	22, // 7: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
+	18, // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
+	24, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
+	25, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
+	27, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
+	29, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
+	30, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
+	23, // 7: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
 	2,  // 8: acfl.ledger.Command.part:type_name -> acfl.ledger.Part
 	8,  // 9: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
 	9,  // 10: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
 	2,  // 11: acfl.ledger.Command.migration_part:type_name -> acfl.ledger.Part
-	31, // 12: acfl.ledger.Command.request_seal:type_name -> acfl.ledger.SealRequest
-	32, // 13: acfl.ledger.Command.submit_advance:type_name -> acfl.ledger.Advance
-	33, // 14: acfl.ledger.Command.restart_epoch:type_name -> acfl.ledger.RestartEpoch
-	30, // 15: acfl.ledger.Command.add_retention:type_name -> acfl.ledger.Retention
-	30, // 16: acfl.ledger.Command.delete_retention:type_name -> acfl.ledger.Retention
+	32, // 12: acfl.ledger.Command.request_seal:type_name -> acfl.ledger.SealRequest
+	33, // 13: acfl.ledger.Command.submit_advance:type_name -> acfl.ledger.Advance
+	34, // 14: acfl.ledger.Command.restart_epoch:type_name -> acfl.ledger.RestartEpoch
+	31, // 15: acfl.ledger.Command.add_retention:type_name -> acfl.ledger.Retention
+	31, // 16: acfl.ledger.Command.delete_retention:type_name -> acfl.ledger.Retention
 	11, // 17: acfl.ledger.Command.replace_task:type_name -> acfl.ledger.ReplaceTask
-	4,  // 18: acfl.ledger.Migration.tasks:type_name -> acfl.ledger.MigratedTask
-	37, // 19: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
-	40, // 20: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
-	8,  // 21: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
-	7,  // 22: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
-	6,  // 23: acfl.ledger.TaskList.deleted_series:type_name -> acfl.ledger.DeletedSeries
-	13, // 24: acfl.ledger.DeletedSeries.series:type_name -> acfl.ledger.BackupSeries
-	12, // 25: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	40, // 26: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	39, // 27: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	49, // 28: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	51, // 29: acfl.ledger.CreateTask.first_omitted_epochs:type_name -> acfl.ledger.CreateTask.FirstOmittedEpochsEntry
-	40, // 30: acfl.ledger.ReplaceTask.catalog:type_name -> acfl.ledger.Catalog
-	49, // 31: acfl.ledger.ReplaceTask.event:type_name -> acfl.ledger.Event
-	34, // 32: acfl.ledger.ReplaceTask.clients:type_name -> acfl.ledger.ClientEntry
-	14, // 33: acfl.ledger.ReplaceTask.removed_ranges:type_name -> acfl.ledger.IndexRange
-	52, // 34: acfl.ledger.ReplaceTask.first_omitted_epochs:type_name -> acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
-	50, // 35: acfl.ledger.ReplaceTask.samples:type_name -> acfl.ledger.GroupSample
-	13, // 36: acfl.ledger.ReplaceTask.continued_series:type_name -> acfl.ledger.BackupSeries
-	16, // 37: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	15, // 38: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
-	14, // 39: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
-	13, // 40: acfl.ledger.Task.continued_series:type_name -> acfl.ledger.BackupSeries
-	18, // 41: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	20, // 42: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	19, // 43: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	35, // 44: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	35, // 45: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
-	20, // 46: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	27, // 47: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
-	41, // 48: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	25, // 49: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	49, // 50: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	27, // 51: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	50, // 52: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 53: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	34, // 54: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	49, // 55: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	50, // 56: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	39, // 57: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
-	53, // 58: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
-	35, // 59: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	12, // 60: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	23, // 61: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	26, // 62: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	36, // 63: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	26, // 64: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	30, // 65: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
-	31, // 66: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
-	32, // 67: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
-	38, // 68: acfl.ledger.Control.pending_repair:type_name -> acfl.ledger.Repair
-	41, // 69: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	48, // 70: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	47, // 71: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	43, // 72: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
-	45, // 73: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
-	46, // 74: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
-	42, // 75: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
-	44, // 76: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
-	43, // 77: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
-	44, // 78: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
-	44, // 79: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
-	41, // 80: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	41, // 81: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	43, // 82: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
-	49, // 83: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	13, // 18: acfl.ledger.Command.record_publication:type_name -> acfl.ledger.Publication
+	4,  // 19: acfl.ledger.Migration.tasks:type_name -> acfl.ledger.MigratedTask
+	38, // 20: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
+	41, // 21: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
+	8,  // 22: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
+	7,  // 23: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
+	6,  // 24: acfl.ledger.TaskList.deleted_series:type_name -> acfl.ledger.DeletedSeries
+	14, // 25: acfl.ledger.DeletedSeries.series:type_name -> acfl.ledger.BackupSeries
+	12, // 26: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
+	41, // 27: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	40, // 28: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	50, // 29: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	52, // 30: acfl.ledger.CreateTask.first_omitted_epochs:type_name -> acfl.ledger.CreateTask.FirstOmittedEpochsEntry
+	41, // 31: acfl.ledger.ReplaceTask.catalog:type_name -> acfl.ledger.Catalog
+	50, // 32: acfl.ledger.ReplaceTask.event:type_name -> acfl.ledger.Event
+	35, // 33: acfl.ledger.ReplaceTask.clients:type_name -> acfl.ledger.ClientEntry
+	15, // 34: acfl.ledger.ReplaceTask.removed_ranges:type_name -> acfl.ledger.IndexRange
+	53, // 35: acfl.ledger.ReplaceTask.first_omitted_epochs:type_name -> acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
+	51, // 36: acfl.ledger.ReplaceTask.samples:type_name -> acfl.ledger.GroupSample
+	14, // 37: acfl.ledger.ReplaceTask.continued_series:type_name -> acfl.ledger.BackupSeries
+	17, // 38: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	16, // 39: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	15, // 40: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
+	14, // 41: acfl.ledger.Task.continued_series:type_name -> acfl.ledger.BackupSeries
+	13, // 42: acfl.ledger.Task.publications:type_name -> acfl.ledger.Publication
+	19, // 43: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	21, // 44: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	20, // 45: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	36, // 46: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	36, // 47: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
+	21, // 48: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	28, // 49: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
+	42, // 50: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	26, // 51: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	50, // 52: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	28, // 53: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	51, // 54: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 55: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	35, // 56: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	50, // 57: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	51, // 58: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	40, // 59: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
+	54, // 60: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
+	36, // 61: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	12, // 62: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	24, // 63: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	27, // 64: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	37, // 65: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	27, // 66: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	31, // 67: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
+	32, // 68: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
+	33, // 69: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
+	39, // 70: acfl.ledger.Control.pending_repair:type_name -> acfl.ledger.Repair
+	42, // 71: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	49, // 72: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	48, // 73: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	44, // 74: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
+	46, // 75: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
+	47, // 76: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
+	43, // 77: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
+	45, // 78: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
+	44, // 79: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
+	45, // 80: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
+	45, // 81: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
+	42, // 82: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	42, // 83: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	44, // 84: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
+	50, // 85: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -5460,17 +5558,18 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_ReplaceTask)(nil),
 		(*Command_UpgradeFormat)(nil),
 		(*Command_CompleteRepair)(nil),
+		(*Command_RecordPublication)(nil),
 	}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[49].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,76 @@
+package publish
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/serve/config"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/tools/localcluster"
+	"github.com/acfl/acfl/internal/tools/localcluster/clustertest"
+)
+
+func TestAllDirectoriesTogetherKeepTheirModelsApart(t *testing.T) {
+	const roundClientCount = 5
+	nodes := clustertest.Start(t, localcluster.Options{NodeCount: 1, Configure: func(c *config.Config) {
+		c.Grouping.InitialSeeds, c.Grouping.SpareSeeds, c.Grouping.MinPublicationClients = 1, 0, 2*roundClientCount
+	}})
+	ctx, options := t.Context(), client.Options{Endpoints: nodes.GetEndpoints(), Encoding: api.EncodingF32}
+	admin := require.Value(client.NewAdmin(options, ""))
+	defer admin.Close()
+	require.Value(admin.CreateTask(ctx, require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0, 0}}}))))
+	cluster := require.Value(client.Connect(ctx, options))
+	defer cluster.Close()
+	signature := require.Value(cluster.ComputeSignature(client.Parameters{"w": {-1, 0}}))
+	clientCount := 0
+	runRounds := func(roundCount int) {
+		for range roundCount * roundClientCount {
+			device := require.Value(cluster.NewClient(fmt.Sprint("device-", clientCount), client.ClientOptions{}))
+			update := client.Update{Delta: client.Parameters{"w": {1, 0}}, Signature: signature, ExampleCount: 1}
+			require.Value(device.Upload(ctx, require.Value(device.CheckIn(ctx, signature)), update))
+			if clientCount++; clientCount%roundClientCount == 0 {
+				require.Value(admin.Flush(ctx, api.FlushRequest{}))
+			}
+		}
+	}
+	publishEntries := func(directory string) []string {
+		return listEntries(require.Value(runPublisher(admin, directory, 0, true)))
+	}
+	first, second := t.TempDir(), t.TempDir()
+	runRounds(2)
+	public := publishEntries(first)
+	require.True(t, len(public) == 1 && slices.Equal(publishEntries(t.TempDir()), public), "a new directory lacks the public model %v", public)
+
+	runRounds(1)
+	require.True(t, len(publishEntries(second)) == 0, "the second directory has a model of %d further clients", roundClientCount)
+	group := require.Value(admin.ListGroups(ctx)).Groups[0]
+	err := admin.RecordPublication(ctx, group.ID, group.Head)
+	require.True(t, client.HasCode(err, api.CodeOperationRejected), "the record of %+v has the error %v", group.Head, err)
+
+	runRounds(1)
+	later := publishEntries(second)
+	require.True(t, len(later) == 1 && later[0] > public[0], "the second directory has %v, expected a model after %v", later, public)
+	runRounds(1)
+	require.True(t, slices.Equal(publishEntries(first), public), "the first directory has a model that is close to %v", later)
+}
+
+func TestModelThatAConcurrentPublisherPrecedesIsWithheld(t *testing.T) {
+	source := newFakeSource()
+	source.releaseModel(1, 1)
+	source.releaseModel(1, 1)
+	callCount := 0
+	// The second call lists the groups.
+	source.beforeCall = func() error {
+		if callCount++; callCount == 3 {
+			source.publishedVersions[1] = 1
+		}
+		return nil
+	}
+	publisher := require.Value(Open(source, Options{Directory: t.TempDir(), Encoding: api.EncodingF32}))
+	defer publisher.Close()
+	result := require.Value(publisher.Publish(t.Context(), true))
+	require.True(t, result.GroupCount == 0 && slices.Equal(result.WithheldGroups, []uint64{1}), "the result is %+v", result)
+}
