@@ -18,10 +18,11 @@ The limit comes from one run of the script's task. With a shift of the means of 
 | Average the weights too | Two more models in each group, and no trial has evaluated the result |
 
 **Cost.** The script's first publication came after 350, 410 and 520 updates instead of 120, with losses of 0.224, 0.223 and 0.198 against the served 0.204, 0.216 and 0.213. The control passed.
-The publisher downloads such a model before it learns that it is withheld, and does not list the group in `withheld_groups`.
+The publisher downloads such a model before it learns that it is withheld.
 A group whose statistics keep moving that fast stays withheld; no task with unlike real clients was measured.
 
-**Left.** The comparison needs a variance as its scale, so statistics of unknown kind are not compared: `TestMeanOfEarlierWeightsIsNotPublishableWithoutDeclaredVariance` is an expected failure.
-A mean is compared only if it directly precedes its variance, as with the names of PyTorch, Keras and Flax.
+**Indexed tensors.** At first only a declared variance gave a scale, and only to the mean before it in the order of names, where "10" precedes "9". The task now lists its layers, and pairs indexed tensors by the rule that made them statistics.
+A pair that is really a bias and a scale is compared too. It is averaged, so its mean can be as outdated. A declared mean without any variance has no scale, and is not compared.
+`TestMeanOfEarlierWeightsIsNotPublishableWithoutDeclaredVariance` was an expected failure, and `TestStatisticsErrorPairsTheTensorsThatAreNamedByIndex` covers the pairs.
 
 **Tests.** `TestMeanOfEarlierWeightsIsNotPublishable` failed in round 20 with the comparison disabled. `TestSamplingErrorOfRoundsDoesNotWithholdPublicModel` covers the opposite error. `TestPublishableStatisticsMatchTheWeightsOfTheHead` was an expected failure.

@@ -102,29 +102,28 @@ func (s *State) DescribePublicHead(ctx context.Context, id uint64) (api.Head, er
 }
 
 // computeStatisticsError returns the largest root mean square difference, in standard deviations, between a layer's outputs
-// under first and second, which hold l.Statistics consecutively. A layer is a variance, and the mean before it if there is one.
+// under first and second, which hold l.Statistics consecutively.
 func (l Layout) computeStatisticsError(first, second []float32) (maxError float64) {
-	end := 0
-	for position, statistic := range l.Statistics {
-		length := statistic.End - statistic.Begin
-		if end += length; !statistic.IsVariance || length == 0 {
-			continue
-		}
-		preceding := l.Statistics[max(position-1, 0)]
-		hasMean := !preceding.IsVariance && preceding.End-preceding.Begin == length
+	offsets := make([]int, len(l.Statistics)+1)
+	for index, statistic := range l.Statistics {
+		offsets[index+1] = offsets[index] + statistic.End - statistic.Begin
+	}
+	for _, layer := range l.Normalizations {
+		begin, end := offsets[layer.Variance], offsets[layer.Variance+1]
 		var sum float64
-		for index := end - length; index < end; index++ {
+		for index := begin; index < end; index++ {
 			firstDeviation := math.Sqrt(float64(max(first[index], 0)) + varianceEpsilon)
 			secondDeviation := math.Sqrt(float64(max(second[index], 0)) + varianceEpsilon)
 			var shift float64
-			if hasMean {
-				shift = float64(first[index-length] - second[index-length])
+			if layer.Mean >= 0 {
+				meanIndex := offsets[layer.Mean] + index - begin
+				shift = float64(first[meanIndex] - second[meanIndex])
 			}
 			// The limit of 1 keeps a few constant channels from dominating their layer.
 			channelError := min(math.Hypot(shift, firstDeviation-secondDeviation)/max(firstDeviation, secondDeviation), 1)
 			sum += channelError * channelError
 		}
-		maxError = max(maxError, math.Sqrt(sum/float64(length)))
+		maxError = max(maxError, math.Sqrt(sum/float64(end-begin)))
 	}
 	return maxError
 }

@@ -1,14 +1,16 @@
 package engine
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/task"
+	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // runStatisticsRounds runs rounds of five clients that measure variance. Rounds with equal numbers have the same clients.
@@ -106,16 +108,40 @@ func TestSamplingErrorOfRoundsDoesNotWithholdPublicModel(t *testing.T) {
 func TestStatisticsErrorIsThatOfTheWorstLayerInStandardDeviations(t *testing.T) {
 	layout := Layout{Statistics: []task.StatisticRange{
 		{Begin: 1, End: 2}, {Begin: 2, End: 3, IsVariance: true}, {Begin: 5, End: 6}, {Begin: 6, End: 7, IsVariance: true},
-	}}
+	}, Normalizations: []task.Normalization{{Mean: 0, Variance: 1}, {Mean: 2, Variance: 3}}}
 	actual := layout.computeStatisticsError([]float32{10, 10000, 1, 4}, []float32{0, 10000, 0, 4})
 	require.True(t, math.Abs(actual-0.5) < 1e-4, "the error is %v, expected 0.5", actual)
 }
 
 func TestMeanOfEarlierWeightsIsNotPublishableWithoutDeclaredVariance(t *testing.T) {
 	c := newVarianceTask(t, 1)
-	c.Layout.Statistics[0].IsVariance = false
+	// Of the task's possible mean and variance, the rounds change only the latter.
+	var builder tensor.Builder
+	builder.AddFloats("0", []int{1}, []float32{0}, tensor.F32)
+	builder.AddFloats("1", []int{1}, []float32{1}, tensor.F32)
+	definition, _, err := task.ParseNew(builder.Encode())
+	require.NoError(t, err)
+	require.True(t, len(definition.ListNormalizations()) == 1 && !definition.Statistics[1].IsVariance, "the statistics are %v", definition.Statistics)
+	c.Layout.Statistics, c.Layout.Normalizations = definition.Statistics[1:], []task.Normalization{{Mean: -1}}
 	c.runStatisticsRounds(1, 15, 0.1)
 	c.runStatisticsRounds(16, 25, 0.9)
 	isPublishable := c.isPublicHeadPublishable()
-	require.True(xfail.Mark(t), !isPublishable, "the mean 0.3 is publishable with a head that has 0.9")
+	require.True(t, !isPublishable, "the mean 0.3 is publishable with a head that has 0.9")
+}
+
+func TestStatisticsErrorPairsTheTensorsThatAreNamedByIndex(t *testing.T) {
+	// These are a bias, and BatchNorm's weight, bias, mean and variance. The name "10" sorts first.
+	var builder tensor.Builder
+	for index, value := range []float32{-1, 1, 0, 0, 1} {
+		builder.AddFloats(fmt.Sprint(6+index), []int{1}, []float32{value}, tensor.F32)
+	}
+	definition, _, err := task.ParseNew(builder.Encode())
+	require.NoError(t, err)
+	statistics := []float32{4, -1, 1, 0}
+	for index, test := range []struct{ change, expected float32 }{{12, 0.5}, {0.25, 0.25}, {3, 0.5}, {1, 0.5}} {
+		changed := slices.Clone(statistics)
+		changed[index] += test.change
+		actual := GetLayout(definition).computeStatisticsError(statistics, changed)
+		require.True(t, math.Abs(actual-float64(test.expected)) < 1e-4, "statistic %d: the error is %v, expected %v", index, actual, test.expected)
+	}
 }

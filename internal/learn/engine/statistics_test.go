@@ -20,6 +20,7 @@ func (d varianceDelta) AddStatisticsTo(sum []float32) { sum[0] += float32(d) }
 func newVarianceTask(t *testing.T, initialVariance float32) *testTask {
 	c := newTestTask(t, Values{0, initialVariance}, testCentroids...)
 	c.Layout.Statistics = []task.StatisticRange{{Begin: 1, End: 2, IsVariance: true}}
+	c.Layout.Normalizations = []task.Normalization{{Mean: -1}}
 	return c
 }
 

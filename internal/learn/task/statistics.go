@@ -25,6 +25,34 @@ type StatisticRange struct {
 	IsVariance bool
 }
 
+// Normalization has the indexes in Task.Statistics of a layer's variance and of its mean, which is -1 if the layer has none.
+type Normalization struct{ Mean, Variance int }
+
+// ListNormalizations pairs each variance with the statistic before it: by index if tensors are named so, and otherwise by name.
+// A statistic of unknown kind counts as a variance if findPossibleStatistics has taken it for one.
+func (t *Task) ListNormalizations() (layers []Normalization) {
+	statistics := slices.DeleteFunc(slices.Clone(t.trainable), func(target trainableTensor) bool { return !target.isStatistic })
+	for index, variance := range statistics {
+		meanIndex := index - 1
+		if name := getPrecedingName(variance.name); name != "" {
+			meanIndex = slices.IndexFunc(statistics, func(other trainableTensor) bool { return other.name == name })
+		}
+		if meanIndex >= 0 && (t.Statistics[meanIndex].IsVariance || !slices.Equal(statistics[meanIndex].shape, variance.shape)) {
+			meanIndex = -1
+		}
+		isPossibleVariance := t.findSchema(variance.name).Statistic == api.StatisticUnknown && meanIndex >= 0 &&
+			isValidVariance(t.InitialParameters[variance.begin:variance.end])
+		if t.Statistics[index].IsVariance || isPossibleVariance {
+			layers = append(layers, Normalization{meanIndex, index})
+		}
+	}
+	return layers
+}
+
+func isValidVariance(values []float32) bool {
+	return len(values) > 0 && slices.Min(values) >= 0 && slices.Max(values) > 0
+}
+
 // findNamedStatistics returns the running statistics that have a conventional name.
 func findNamedStatistics(tensors []api.TensorSchema) map[string]api.Statistic {
 	found := map[string]api.Statistic{}
@@ -60,7 +88,7 @@ func findPossibleStatistics(file *tensor.File) []string {
 	names := []string{}
 	for _, variance := range file.Tensors {
 		if mean, found := findPrecedingVector(file, variance); found {
-			if values, _ := variance.ConvertToFloats(); len(values) > 0 && slices.Min(values) >= 0 && slices.Max(values) > 0 {
+			if values, _ := variance.ConvertToFloats(); isValidVariance(values) {
 				names = append(names, mean.Name, variance.Name)
 			}
 		}
