@@ -7,6 +7,7 @@ import pytest
 import torch
 
 import acfl
+from acfl._safetensors import decode_tensors
 from acfl.flower import FlowerLearner, encode_task
 from configurable_client import LEARNING_RATE, ConfigurableClient
 from flower_factory import create_learner
@@ -55,15 +56,76 @@ def test_round_leaves_state_of_one_fit(cluster, adds_noise):
         torch.testing.assert_close(learner.client.export_state(), expected.export_state())
 
 
-def test_one_client_for_all_trainings_is_refused(cluster, proxy):
-    app = StatefulClient()
+class EvaluatingClient(ConfigurableClient):
+    def evaluate(self, arrays, config):
+        tensors = map(torch.tensor, arrays)
+        self.module.load_state_dict(dict(zip(self.module.state_dict(), tensors, strict=True)))
+        inputs, labels = self.batches[0]
+        return torch.nn.functional.cross_entropy(self.module(inputs), labels).item(), 64, {}
+
+
+class OptimizerClient(EvaluatingClient):
+    def __init__(self):
+        super().__init__()
+        self.optimizer = super().create_optimizer()
+
+    def create_optimizer(self):
+        return self.optimizer
+
+
+class MomentumClient(EvaluatingClient):
+    """Keeps its state in a closure, and changes it in place."""
+
+    def __init__(self):
+        super().__init__()
+        velocity = np.zeros(3)
+        self.advance_velocity = lambda: np.add(velocity, 1, out=velocity)
+
+    def fit(self, arrays, config):
+        self.advance_velocity()
+        return super().fit(arrays, config)
+
+
+class UnreadableClient(EvaluatingClient):
+    def __init__(self):
+        super().__init__()
+        self.batch_indexes = (index for index in range(9))
+
+
+@pytest.mark.parametrize("adds_noise", [True, False])
+@pytest.mark.parametrize(
+    "client_type", [StatefulClient, OptimizerClient, MomentumClient, UnreadableClient]
+)
+def test_one_client_that_keeps_state_is_refused(cluster, proxy, client_type, adds_noise):
+    app = client_type()
     cluster.create_task(encode_task(app.initial_arrays))
-    with pytest.raises(TypeError, match="expected a function"):
-        FlowerLearner(app, adds_noise=False)
     client = acfl.Client(acfl.Cluster(proxy.url), "device", None)
-    with pytest.raises(ValueError, match="the same client twice"):
-        acfl.run_round(client, FlowerLearner(lambda: app, adds_noise=False))
-    assert (app.fit_count, proxy.list_uploads()) == (0, [])
+    for source in (app, lambda: app):
+        with pytest.raises(TypeError, match="pass a function that creates a new client"):
+            acfl.run_round(client, FlowerLearner(source, adds_noise=adds_noise))
+    assert proxy.list_uploads() == []
+
+
+class ShufflingClient(EvaluatingClient):
+    def __init__(self):
+        super().__init__()
+        self.generators = np.random.default_rng(0), torch.Generator()
+
+    def fit(self, arrays, config):
+        torch.randperm(int(self.generators[0].integers(2, 9)), generator=self.generators[1])
+        return super().fit(arrays, config)
+
+
+@pytest.mark.parametrize("adds_noise", [True, False])
+def test_one_client_without_state_uploads_what_a_factory_does(cluster, proxy, adds_noise):
+    cluster.create_task(encode_task(ShufflingClient().initial_arrays))
+    for name, source in {"object": ShufflingClient(), "factory": ShufflingClient}.items():
+        client = acfl.Client(acfl.Cluster(proxy.url), name, None, upload_encoding="f32")
+        learner = FlowerLearner(source, adds_noise=adds_noise)
+        assert acfl.fine_tune(learner, client.get_reference().parameters).pass_count > 0
+        assert acfl.run_round(client, learner).receipt.sequence == 1
+    first, second = (decode_tensors(body)[0] for body in proxy.list_uploads())
+    np.testing.assert_equal(first, second)
 
 
 def test_noise_must_be_declared():

@@ -15,6 +15,7 @@ import numpy as np
 
 import acfl
 from acfl._black_box import BlackBoxLearner
+from acfl._object_state import compute_state_digest
 from acfl._parameters import mark_read_only
 from acfl._safetensors import Array
 
@@ -25,6 +26,7 @@ _CLIENT_FN_RECORD_KEYS = {
     "evaluate": ("evaluateins.parameters", "evaluateins.config"),
 }
 _MESSAGE_TTL_SECONDS = 12 * 3600.0
+_FACTORY_ADVICE = "pass a function that creates a new client, such as lambda: MyClient(partition)"
 
 _logger = logging.getLogger("acfl")
 
@@ -143,33 +145,53 @@ class FlowerLearner(_FlowerAdapter):
     Args:
         numpy_client: A function that creates the application's client. Its first result is the
             attribute client, which each round trains once. The trainings for the signature, the
-            local model and fine_tune each use a new one.
+            local model and fine_tune each use a new one. It can also be a client whose fit keeps
+            nothing but the model; any other raises TypeError before an upload.
         adds_noise: Whether the training clips or adds noise for privacy. If so, the signature
             derives from a training's result, and also reflects the client's amount of data.
     """
 
-    def __init__(self, numpy_client: Callable[[], Any], *, adds_noise: bool) -> None:
+    def __init__(self, numpy_client: Callable[[], Any] | NumPyClient, *, adds_noise: bool) -> None:
         super().__init__(adds_noise)
-        self._create_client = numpy_client
+        source: Any = numpy_client
+        is_client = hasattr(source, "fit") and not isinstance(source, type)
+        self._create_client = (lambda: source) if is_client else source
         try:
             inspect.signature(self._create_client).bind()
         except TypeError as error:
             raise TypeError(
-                f"numpy_client is a {type(numpy_client).__name__}, expected a function without "
-                "arguments that creates a client, such as lambda: MyClient(partition); "
-                "for a ClientApp use ClientAppLearner(app, context)"
+                f"numpy_client is a {type(source).__name__}, expected a client or a function "
+                "without arguments; for a ClientApp use ClientAppLearner(app, context)"
             ) from error
         self.client: Any = self._create_client()
         self._numpy_client = _adapt_client(self.client)
 
-    def _create_disposable_client(self) -> Any:
-        client = self._create_client()
-        if _get_owner(client) is _get_owner(self.client):
-            raise ValueError(
-                "numpy_client returned the same client twice, expected a new one; an extra "
-                "training would advance its optimizer and counters"
-            )
-        return _adapt_client(client)
+    @contextmanager
+    def _select_client(self, parameters: acfl.Parameters, config: Any) -> Iterator[Any]:
+        """Yield the client for one training. An isolated one must leave self.client unchanged."""
+        if not self._is_isolated:
+            yield self._numpy_client
+        elif _get_owner(client := self._create_client()) is not _get_owner(self.client):
+            yield _adapt_client(client)
+        else:
+            digest = self._compute_state_digest(parameters, config)
+            yield self._numpy_client
+            if self._compute_state_digest(parameters, config) != digest:
+                raise TypeError(
+                    "fit changes numpy_client beyond its model, so the extra trainings of a round "
+                    f"would advance that state, such as an optimizer; {_FACTORY_ADVICE}"
+                )
+
+    def _compute_state_digest(self, parameters: acfl.Parameters, config: Any) -> bytes:
+        """Load parameters first, so that the client's model does not count."""
+        if self.evaluate(parameters, config) is None:
+            self._set_parameters(parameters)
+        try:
+            return compute_state_digest(_get_owner(self.client))
+        except Exception as error:
+            raise TypeError(
+                f"cannot check that fit leaves numpy_client unchanged: {error}; {_FACTORY_ADVICE}"
+            ) from error
 
     def _export_model(self) -> acfl.Parameters | None:
         # The method is optional, and can raise before a model's first training.
@@ -189,15 +211,14 @@ class FlowerLearner(_FlowerAdapter):
 
     @mark_read_only
     def train(self, parameters: acfl.Parameters, config: Any) -> tuple[acfl.Parameters, int]:
-        client = self._create_disposable_client() if self._is_isolated else self._numpy_client
         arrays = _convert_to_arrays(parameters)
-        with _prepare_torch_optimizers():
+        with self._select_client(parameters, config) as client, _prepare_torch_optimizers():
             arrays, example_count, _ = client.fit(arrays, copy.deepcopy(config))
-        if example_count == 0:
-            return parameters, 0
-        if len(arrays) != len(parameters):
-            raise ValueError(f"fit returned {len(arrays)} arrays, expected {len(parameters)}")
-        return _convert_to_parameters(arrays), example_count
+            # The arrays can be views of the client's model, which the end of the block replaces.
+            trained = _convert_to_parameters(arrays) if example_count else parameters
+        if len(trained) != len(parameters):
+            raise ValueError(f"fit returned {len(trained)} arrays, expected {len(parameters)}")
+        return trained, example_count
 
     def _run_evaluation(self, parameters: acfl.Parameters, config: Any) -> tuple[float, int, Any]:
         loss, example_count, metrics = self._numpy_client.evaluate(
