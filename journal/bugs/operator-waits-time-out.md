@@ -36,4 +36,4 @@ of a node has no spare fragment, so one lost disk during the removal lost it. Th
 
 **Updates of the wait itself.** The inventory covered only the updates from before the command. If a node was paused when it began, those that arrived during its flush lacked a spare fragment,
 and one wiped disk before the command returned lost 7 and 33 of them (the independent tester `backlog`, a model). The leader now takes a second inventory before the change, if all voters are reachable again, and flushes once more if that fails.
-The script then passed in the two runs in which the node resumed before the change. In a third, the outage outlasted the change, and 4 updates were lost, as with 0.4.0. Such an outage still leaves those updates, so the removed voter counts as lost until the command succeeds. Test: `TestRemovalAlsoPublishesUpdatesOfAnOutageThatEndsDuringItsFlush`.
+The script then passed in the two runs in which the node resumed before the change. In a third, the outage outlasted the change, and 4 updates were lost, as with 0.4.0. [An announcement of the change](voter-change-during-outage-loses-updates.md) has replaced that inventory.

@@ -105,7 +105,7 @@ func (a *applier) applyConfChange(batch *store.Batch, entry *raftpb.Entry, resul
 	}
 	previous := result.membership
 	if change.LeaveJoint() {
-		next.Members = previous.Members
+		next.Members, next.IsChangeAnnounced = previous.Members, previous.IsChangeAnnounced
 	}
 	if _, isJoint := change.EnterJoint(); isJoint {
 		next.OutgoingVoterIds = previous.BuildConfState().Voters
@@ -114,7 +114,10 @@ func (a *applier) applyConfChange(batch *store.Batch, entry *raftpb.Entry, resul
 	result.membership = next
 	result.confChanges = append(result.confChanges, change)
 	if voters := next.ListVoterNodes(); !slices.Equal(voters, previous.ListVoterNodes()) {
-		return a.options.StateMachine.ApplyVoters(batch, voters)
+		err = a.options.StateMachine.ApplyVoters(batch, voters)
 	}
-	return nil
+	if err == nil && next.IsChangeAnnounced != previous.IsChangeAnnounced {
+		err = a.options.StateMachine.ApplyAnnouncement(batch, next.IsChangeAnnounced)
+	}
+	return err
 }

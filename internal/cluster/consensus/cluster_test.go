@@ -30,9 +30,10 @@ import (
 )
 
 const (
-	testClusterID = "test"
-	testDirectory = "consensus"
-	votersKey     = "~voters"
+	testClusterID   = "test"
+	testDirectory   = "consensus"
+	votersKey       = "~voters"
+	announcementKey = "~announced"
 	// waitTimeout is in synctest's virtual time.
 	waitTimeout = time.Minute
 
@@ -70,6 +71,11 @@ func (m *testMachine) Apply(store kv.Store, command []byte) (any, error) {
 
 func (m *testMachine) ApplyVoters(store kv.Store, voters []uint64) error {
 	store.Set([]byte(votersKey), fmt.Append(nil, voters))
+	return nil
+}
+
+func (m *testMachine) ApplyAnnouncement(store kv.Store, isAnnounced bool) error {
+	store.Set([]byte(announcementKey), fmt.Append(nil, isAnnounced))
 	return nil
 }
 

@@ -18,6 +18,14 @@ var errOneVoter = errors.New("a cluster cannot change to or from one voter; crea
 // planChange returns the membership that follows current under request. It is
 // equal to current if the request is already fulfilled. An error is a refusal.
 func planChange(current *wire.Membership, request *wire.ChangeRequest) (*wire.Membership, error) {
+	next, err := planMembers(current, request)
+	if err == nil && !slices.Equal(next.ListVoterNodes(), current.ListVoterNodes()) {
+		next.IsChangeAnnounced = false
+	}
+	return next, err
+}
+
+func planMembers(current *wire.Membership, request *wire.ChangeRequest) (*wire.Membership, error) {
 	next := proto.CloneOf(current)
 	member := next.FindMember(request.NodeId)
 	switch voterCount := len(current.ListVoterNodes()); {

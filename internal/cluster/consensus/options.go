@@ -54,6 +54,8 @@ type StateMachine interface {
 	// ApplyVoters receives the sorted node IDs of the voters, at bootstrap and
 	// whenever that set changes.
 	ApplyVoters(store kv.Store, voters []uint64) error
+	// ApplyAnnouncement is called when a change of that set is announced, and when the announcement ends.
+	ApplyAnnouncement(store kv.Store, isAnnounced bool) error
 	// Commit announces that the writes so far are visible to Get and
 	// NewSnapshot. It is called before proposers and readers are woken.
 	Commit()
@@ -96,7 +98,7 @@ type Options struct {
 	// voter only after it returns nil. It is retried after an error.
 	PrepareToVote func(context.Context) error
 	// PrepareToReconfigure, if set, is called on the leader before each change
-	// of the set of voter node IDs, which proceeds only after it returns nil.
+	// of the set of voter node IDs, which proceeds only after it returns nil. It may return ErrNeedsAnnouncement.
 	PrepareToReconfigure func(context.Context) error
 	// CompleteRemoval, if set, is called on the leader after RemoveMember has taken effect, which succeeds only after it returns nil.
 	CompleteRemoval func(context.Context) error

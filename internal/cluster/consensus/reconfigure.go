@@ -96,7 +96,8 @@ func (r *Replica) changeMembership(ctx context.Context, request *wire.ChangeRequ
 // reconfigurer sends membership changes to the leader, and carries them out there.
 type reconfigurer struct {
 	*core
-	recovery *recovery
+	recovery     *recovery
+	preparations preparationTracker
 }
 
 // sendChange makes one attempt at the presumed leader.
@@ -169,6 +170,8 @@ func (c *reconfigurer) handleChange(ctx context.Context, fromNodeID uint64, requ
 		if err == nil {
 			// The preparation can take minutes, in which a voter may have failed.
 			err = c.checkQuorumAfter(ctx, current, next, request)
+		} else if errors.Is(err, ErrNeedsAnnouncement) {
+			next, err = copyWithAnnouncement(current, true), nil
 		}
 		if errors.Is(err, errNoQuorumAfter) || errors.Is(err, ErrCannotPrepare) {
 			return &wire.ChangeReply{Rejection: err.Error()}, nil
@@ -233,7 +236,7 @@ func (c *reconfigurer) prepareChange(ctx context.Context, current, next *wire.Me
 		}
 	}
 	if c.options.PrepareToReconfigure != nil && !request.IsLost && !slices.Equal(current.ListVoterNodes(), next.ListVoterNodes()) {
-		return c.options.PrepareToReconfigure(ctx)
+		return c.preparations.runPreparation(ctx, c.options.PrepareToReconfigure)
 	}
 	return nil
 }

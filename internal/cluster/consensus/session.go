@@ -155,6 +155,7 @@ func (s *session) handleTick() {
 		s.outliers.finishWindow()
 	}
 	s.reconfigurer.retryJointExit()
+	s.reconfigurer.expireAnnouncement()
 	s.log.compactLog()
 }
 

@@ -171,6 +171,17 @@ func (l *Ledger) ApplyVoters(store kv.Store, voters []uint64) error {
 	return nil
 }
 
+// applyAnnouncement starts a new membership generation when the margin becomes required, which fences the writes that waived it.
+func (l *Ledger) applyAnnouncement(store kv.Store, isAnnounced bool) {
+	if isAnnounced != l.view.Control.RequiresMargin {
+		l.updateControl(store, func(control *ledgerpb.Control) {
+			if control.RequiresMargin = isAnnounced; isAnnounced {
+				control.Generation++
+			}
+		})
+	}
+}
+
 // updateControl modifies a copy, because earlier views share the current record.
 func (l *Ledger) updateControl(store kv.Store, modify func(*ledgerpb.Control)) {
 	control := proto.CloneOf(l.view.Control)

@@ -124,6 +124,17 @@ func (s *Set) ApplyVoters(store kv.Store, voters []uint64) error {
 	})
 }
 
+// ApplyAnnouncement sets Control.RequiresMargin of every task.
+func (s *Set) ApplyAnnouncement(store kv.Store, isAnnounced bool) error {
+	return s.runChecked(store, func() error {
+		s.defaultLedger.applyAnnouncement(store, isAnnounced)
+		for _, task := range s.list.Tasks {
+			s.named[task.Number].applyAnnouncement(GetKeyPrefix(task.Number).WrapStore(store), isAnnounced)
+		}
+		return nil
+	})
+}
+
 func (s *Set) addTask(store kv.Store, task *ledgerpb.NamedTask) error {
 	view := &s.defaultLedger.view
 	switch {
@@ -142,7 +153,9 @@ func (s *Set) addTask(store kv.Store, task *ledgerpb.NamedTask) error {
 	if view.HasFormat6() {
 		s.upgradeFormat(store)
 	}
-	return s.named[task.Number].ApplyVoters(GetKeyPrefix(task.Number).WrapStore(store), view.Control.Voters)
+	taskStore := GetKeyPrefix(task.Number).WrapStore(store)
+	s.named[task.Number].applyAnnouncement(taskStore, view.Control.RequiresMargin)
+	return s.named[task.Number].ApplyVoters(taskStore, view.Control.Voters)
 }
 
 func (s *Set) deleteTask(store kv.Store, deletion *ledgerpb.DeleteTask) error {

@@ -130,7 +130,7 @@ func TestListedBaseGetsDifferenceAfterRestartsAndLossOfAnyMinority(t *testing.T)
 				c.startNodes()
 				if c.random.IntN(2) == 0 {
 					c.replaceDisks(majority[:minorityCount]...)
-					require.NoError(t, c.nodes[minority[0]].prepareToReconfigure(c.ctx))
+					require.NoError(t, c.nodes[minority[0]].ensureBlobMargin(c.ctx))
 				}
 				for _, id := range minority {
 					c.stopNode(id)

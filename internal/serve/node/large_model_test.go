@@ -115,7 +115,7 @@ func TestModelsAreOnlyFragmentsAndCheckpointsStayExact(t *testing.T) {
 		expectSize("the mean node", c.measureBlobs(allNodes...), expectedCount)
 
 		c.replaceDisks(8)
-		require.NoError(t, c.nodes[1].prepareToReconfigure(c.ctx))
+		require.NoError(t, c.nodes[1].ensureBlobMargin(c.ctx))
 		expectSize("the node that rejoined", c.measureBlobs(8), expectedCount)
 
 		former := models[len(models)-3]
@@ -140,7 +140,7 @@ func TestModelsAreOnlyFragmentsAndCheckpointsStayExact(t *testing.T) {
 		c.stopNode(7)
 		c.stopNode(8)
 		time.Sleep(startupDuration)
-		require.NoError(t, c.nodes[1].prepareToReconfigure(c.ctx))
+		require.NoError(t, c.nodes[1].ensureBlobMargin(c.ctx))
 		expectSize("the mean node of six", c.measureBlobs(allNodes[:6]...), expectedCount+dispersedCount/2)
 
 		c.startNode(7)

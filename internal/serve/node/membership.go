@@ -104,28 +104,37 @@ func (n *Node) checkRemoval(ctx context.Context, nodeID uint64, isLost bool) err
 }
 
 // prepareToReconfigure returns once no data depends on storage nodes that were counted in an earlier membership, or that have failed.
-// Every earlier payload and blob then survives the loss of half the present voters, and so that of any minority after one more change.
-// A repairing node counts only once it has its blobs.
+// Every payload and blob, also a later one, then survives the loss of half the present voters, and so that of any minority after
+// one more change. A repairing node counts only once it has its blobs.
 func (n *Node) prepareToReconfigure(ctx context.Context) error {
 	if err := n.checkNoStall(); err != nil {
 		return err
 	}
-	voters := n.ledger.GetView().Control.Voters
+	view := n.ledger.GetView()
+	voters := view.Control.Voters
 	running := slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool { return !n.transport.IsReachable(voter) })
 	if err := n.disk.CheckMarginRepair(ctx, len(running), len(voters)); err != nil {
 		return fmt.Errorf("%w: %w", consensus.ErrCannotPrepare, err)
 	}
+	if view.HasFormat6() && quorum.CanWaiveMargin(len(voters)) && !view.Control.RequiresMargin {
+		return consensus.ErrNeedsAnnouncement
+	}
+	if err := n.runOnAllTasks(ctx, (*runningTask).waitForSealedEpoch); err != nil {
+		return err
+	}
 	if err := n.runOnAllTasks(ctx, (*runningTask).ensurePayloadMargin); err != nil {
 		return err
 	}
-	if err := n.ensureBlobMargin(ctx); err != nil {
-		return err
+	return n.ensureBlobMargin(ctx)
+}
+
+// waitForSealedEpoch returns once no epoch is sealed whose owners may have written blobs before they knew of the announcement.
+func (t *runningTask) waitForSealedEpoch(ctx context.Context) error {
+	view, err := t.ledger.ReadView(ctx)
+	if err == nil && view.Control.Sealed != nil {
+		_, err = t.ledger.WaitForVersion(ctx, view.Catalog.Version+1)
 	}
-	// An outage that has ended during those waits has left later updates without a margin. While it lasts, no flush helps.
-	if slices.ContainsFunc(voters, func(voter uint64) bool { return !n.transport.IsReachable(voter) }) {
-		return nil
-	}
-	return n.runOnAllTasks(ctx, (*runningTask).ensurePayloadMargin)
+	return err
 }
 
 // completeRemoval returns once no data depends on the disk of a former voter.

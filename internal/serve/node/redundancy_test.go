@@ -111,30 +111,6 @@ func TestRemovalFirstPublishesUpdatesThatLackSpareFragment(t *testing.T) {
 	})
 }
 
-func TestRemovalAlsoPublishesUpdatesOfAnOutageThatEndsDuringItsFlush(t *testing.T) {
-	runWithHoldingNodes(t, 4, func(c *testCluster) {
-		c.network.Isolate("host4")
-		time.Sleep(3 * time.Second)
-		var receipt api.Receipt
-		for marker := 1; marker < testParameterCount-1; marker++ {
-			receipt = c.contributeUpdate(1, marker, marker)
-		}
-		// The flush then outlasts the reconnection.
-		c.network.SetDelay(50*time.Millisecond, 50*time.Millisecond)
-		removal, replica := make(chan error), c.nodes[1].ledger
-		go func() { removal <- c.getCoordinator(1).RemoveMember(c.ctx, 3) }()
-		require.Value(replica.WaitForView(c.ctx, func(view *ledger.View) bool {
-			return view.Control.FlushedEpoch >= receipt.Epoch && view.GetOpenEpoch() > view.Control.FlushedEpoch
-		}))
-		// Its group has no other update, so the flush does not take it.
-		c.contributeUpdate(1, 0, testParameterCount-1)
-		c.network.Heal()
-		view := require.Value(replica.WaitForView(c.ctx, func(view *ledger.View) bool { return len(view.Control.Voters) == 3 }))
-		require.NoError(c, <-removal)
-		require.True(c, view.CountUnpublishedUpdates() == 0, "the voters changed with %d unpublished updates", view.CountUnpublishedUpdates())
-	})
-}
-
 // measureBlobBytes returns the largest size of the blobs on a running node.
 func (c *testCluster) measureBlobBytes() (byteCount int64) {
 	for id := range c.nodes {

@@ -61,6 +61,7 @@ const (
 // The store keeps the chunks, which the caller must not modify afterwards.
 func (s *Store) Write(ctx context.Context, stamp uint64, chunks []Chunk, voters []uint64, placement Placement) error {
 	request := quorum.Request{Voters: voters, MaxDataShardCount: CountDataShards(len(voters)), Fanout: quorum.FanoutAll}
+	request.RequiresMargin = s.requiresMargin != nil && s.requiresMargin()
 	reason := purposeWrite
 	if placement == PlacementCopies {
 		request.MaxDataShardCount, reason = 1, purposeCommonWrite

@@ -30,6 +30,7 @@ func (s *Store) Replicate(ctx context.Context, key Key, data []byte, voters []ui
 	id := key.computeID(data)
 	request := quorum.Request{Voters: voters, DataBytes: len(data), MaxDataShardCount: s.dataShardLimit}
 	request.OmitsSpare = s.transport.IsHeavilyLoaded()
+	request.RequiresMargin = s.requiresMargin != nil && s.requiresMargin()
 	isReencoded := false
 	request.StartTransfer = func(round *quorum.Round) (quorum.Transfer, error) {
 		encoding := erasure.Encoding{Code: round.Code, ID: id, DataBytes: len(data)}

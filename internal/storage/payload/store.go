@@ -62,6 +62,8 @@ type Options struct {
 	GetLeader func() uint64
 	// GetReservedBytes is segment.Options.GetReservedBytes.
 	GetReservedBytes func(recordCount int) int64
+	// RequiresMargin, if set, returns quorum.Request.RequiresMargin for the next write.
+	RequiresMargin func() bool
 }
 
 // Store is safe for concurrent use.
@@ -72,6 +74,7 @@ type Store struct {
 	cache           *storeCache
 	dataShardLimit  int
 	isLightlyLoaded func() bool
+	requiresMargin  func() bool
 	writer          *quorum.Writer
 	sender          *sender
 	margins         *marginTracker
@@ -103,6 +106,7 @@ func Open(options Options) (*Store, error) {
 		fence:          &fence{},
 		cache:          &storeCache{shared: cmp.Or(options.Cache, NewCache(defaultCacheBytes))},
 		dataShardLimit: erasure.MaxDataShards,
+		requiresMargin: options.RequiresMargin,
 		sender:         newSender(placement.NewSelector(options.Transport, options.NodeID, storeMethod), options.Transport),
 		margins:        newMarginTracker(options.Transport.IsReachable),
 		metrics:        newMetrics(options.Registerer),

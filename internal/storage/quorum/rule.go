@@ -16,6 +16,7 @@ const degradedDivisor = 4
 // voters each sync a different one. An even number of voters has a majority that exceeds the minority by 2, and then
 // one more storage node is required, as a margin for a disk that is damaged undetected. A degraded cluster waives that margin,
 // because it would otherwise store whole copies, and so the most bytes, when it has the fewest nodes.
+// It does not before a change of the voters, which uses up the margin.
 type rule struct {
 	majority int
 	// toleratedLossCount storage nodes can be lost, and k shards remain.
@@ -23,12 +24,17 @@ type rule struct {
 	isDegraded         bool
 }
 
-func newRule(voterCount, reachableCount int) rule {
-	majority := voterCount/2 + 1
-	if degradedDivisor*(voterCount-reachableCount) >= voterCount {
+func newRule(voterCount, reachableCount int, requiresMargin bool) rule {
+	majority, isDegraded := voterCount/2+1, degradedDivisor*(voterCount-reachableCount) >= voterCount
+	if isDegraded && !requiresMargin {
 		return rule{majority, voterCount - majority, true}
 	}
-	return rule{majority, majority - 1, false}
+	return rule{majority, majority - 1, isDegraded}
+}
+
+// CanWaiveMargin reports whether a write to voterCount voters can succeed with fewer holders than CountNodesForChange.
+func CanWaiveMargin(voterCount int) bool {
+	return CountRequiredNodes(voterCount, voterCount/2) < CountNodesForChange(voterCount, voterCount/2)
 }
 
 // countStorageNodes returns the number of voters that must each sync a different shard.
@@ -42,7 +48,7 @@ func countMarginNodes(voterCount int) int { return voterCount % 2 }
 
 // CountRequiredNodes returns the number of voters that hold a shard of any acknowledged write, which survives the loss of any minority.
 func CountRequiredNodes(voterCount, dataShardCount int) int {
-	return newRule(voterCount, voterCount/2+1).countStorageNodes(dataShardCount)
+	return newRule(voterCount, voterCount/2+1, false).countStorageNodes(dataShardCount)
 }
 
 // CountSufficientNodes is CountRequiredNodes once the write has its deferred margin.
@@ -65,7 +71,7 @@ func HasDeferredMargin(voterCount int) bool {
 
 // NewLayout returns the layout of an encoding with dataShardCount data shards while all of sortedVoters are reachable.
 func NewLayout(sortedVoters []uint64, dataShardCount int) Layout {
-	return newRule(len(sortedVoters), len(sortedVoters)).newLayout(sortedVoters, dataShardCount)
+	return newRule(len(sortedVoters), len(sortedVoters), false).newLayout(sortedVoters, dataShardCount)
 }
 
 func (r rule) newLayout(sortedVoters []uint64, dataShardCount int) Layout {

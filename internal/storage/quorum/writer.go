@@ -51,6 +51,8 @@ type Request struct {
 	// OmitsSpare lets a degraded cluster use every reachable voter. With 8 of 12 that stores 2.7 copies instead of 3.5,
 	// but a slow storage node then costs a new encoding.
 	OmitsSpare bool
+	// RequiresMargin keeps a degraded cluster from waiving the margin, so that the write has CountNodesForChange holders.
+	RequiresMargin bool
 	// StartTransfer encodes the data with the code of round.
 	StartTransfer func(round *Round) (Transfer, error)
 }
@@ -153,7 +155,7 @@ func (w *write) chooseDataShardCount(rule rule, ranking placement.Ranking, limit
 
 func (w *write) startRound(maxDataShardCount int) (err error) {
 	ranking := w.selector.RankNodes(w.voters)
-	rule := newRule(len(w.voters), ranking.ReachableCount)
+	rule := newRule(len(w.voters), ranking.ReachableCount, w.request.RequiresMargin)
 	dataShardCount := w.chooseDataShardCount(rule, ranking, maxDataShardCount)
 	// A lagging storage node is hedged at once. It is still asked, which shows when it has recovered.
 	surplusCount, askedCount := ranking.ReachableCount/nodesPerSurplusRequest+ranking.LaggingCount, rule.countStorageNodes(dataShardCount)

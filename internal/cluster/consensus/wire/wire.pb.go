@@ -283,8 +283,10 @@ type Membership struct {
 	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// Raft IDs of the outgoing voters; non-empty during joint consensus.
 	OutgoingVoterIds []uint64 `protobuf:"varint,3,rep,packed,name=outgoing_voter_ids,json=outgoingVoterIds,proto3" json:"outgoing_voter_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set while the leader prepares a change of the voters' node IDs. See announcement.go.
+	IsChangeAnnounced bool `protobuf:"varint,4,opt,name=is_change_announced,json=isChangeAnnounced,proto3" json:"is_change_announced,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -336,6 +338,13 @@ func (x *Membership) GetOutgoingVoterIds() []uint64 {
 		return x.OutgoingVoterIds
 	}
 	return nil
+}
+
+func (x *Membership) GetIsChangeAnnounced() bool {
+	if x != nil {
+		return x.IsChangeAnnounced
+	}
+	return false
 }
 
 // Position names a log entry.
@@ -1360,12 +1369,13 @@ const file_wire_proto_rawDesc = "" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x19\n" +
 	"\bvoter_id\x18\x03 \x01(\x04R\avoterId\x12\x1d\n" +
 	"\n" +
-	"learner_id\x18\x04 \x01(\x04R\tlearnerId\"\x82\x01\n" +
+	"learner_id\x18\x04 \x01(\x04R\tlearnerId\"\xb2\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.acfl.consensus.MemberR\amembers\x12,\n" +
-	"\x12outgoing_voter_ids\x18\x03 \x03(\x04R\x10outgoingVoterIds\"4\n" +
+	"\x12outgoing_voter_ids\x18\x03 \x03(\x04R\x10outgoingVoterIds\x12.\n" +
+	"\x13is_change_announced\x18\x04 \x01(\bR\x11isChangeAnnounced\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"^\n" +

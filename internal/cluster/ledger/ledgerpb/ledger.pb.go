@@ -3510,8 +3510,10 @@ type Control struct {
 	VerifiedBackupUnixMilliseconds int64 `protobuf:"varint,130,opt,name=verified_backup_unix_milliseconds,json=verifiedBackupUnixMilliseconds,proto3" json:"verified_backup_unix_milliseconds,omitempty"`
 	// Set while data that was stored under other voters may not survive the loss of a minority of these. Since format 6.
 	PendingRepair *Repair `protobuf:"bytes,140,opt,name=pending_repair,json=pendingRepair,proto3" json:"pending_repair,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set while a change of the voters is announced. No write may then waive its margin. Since format 6.
+	RequiresMargin bool `protobuf:"varint,141,opt,name=requires_margin,json=requiresMargin,proto3" json:"requires_margin,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -3661,6 +3663,13 @@ func (x *Control) GetPendingRepair() *Repair {
 		return x.PendingRepair
 	}
 	return nil
+}
+
+func (x *Control) GetRequiresMargin() bool {
+	if x != nil {
+		return x.RequiresMargin
+	}
+	return false
 }
 
 // Repair is the work that a change of the voters leaves. See repair.go.
@@ -5221,7 +5230,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"firstIndex\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf0\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x9a\a\n" +
 	"\aControl\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x04task\x18\x02 \x01(\v2\x11.acfl.ledger.TaskR\x04task\x12\x16\n" +
@@ -5243,7 +5252,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10first_held_epoch\x185 \x01(\x04R\x0efirstHeldEpoch\x12#\n" +
 	"\rflushed_epoch\x186 \x01(\x04R\fflushedEpoch\x12J\n" +
 	"!verified_backup_unix_milliseconds\x18\x82\x01 \x01(\x03R\x1everifiedBackupUnixMilliseconds\x12;\n" +
-	"\x0epending_repair\x18\x8c\x01 \x01(\v2\x13.acfl.ledger.RepairR\rpendingRepair\"'\n" +
+	"\x0epending_repair\x18\x8c\x01 \x01(\v2\x13.acfl.ledger.RepairR\rpendingRepair\x12(\n" +
+	"\x0frequires_margin\x18\x8d\x01 \x01(\bR\x0erequiresMargin\"'\n" +
 	"\x06Repair\x12\x1d\n" +
 	"\n" +
 	"last_epoch\x18\x01 \x01(\x04R\tlastEpoch\"\xbd\x03\n" +
