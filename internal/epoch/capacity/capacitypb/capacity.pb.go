@@ -39,6 +39,8 @@ type Report struct {
 	Progress *Progress `protobuf:"bytes,8,opt,name=progress,proto3" json:"progress,omitempty"`
 	// payload.Store.GetFirstCachedStamp.
 	FirstCachedStamp uint64 `protobuf:"varint,9,opt,name=first_cached_stamp,json=firstCachedStamp,proto3" json:"first_cached_stamp,omitempty"`
+	// The inverse of the rate of rounds that follows from the epochs that the node has seen. 0 is unlimited.
+	SecondsPerUpdate float64 `protobuf:"fixed64,10,opt,name=seconds_per_update,json=secondsPerUpdate,proto3" json:"seconds_per_update,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *Report) GetProgress() *Progress {
 func (x *Report) GetFirstCachedStamp() uint64 {
 	if x != nil {
 		return x.FirstCachedStamp
+	}
+	return 0
+}
+
+func (x *Report) GetSecondsPerUpdate() float64 {
+	if x != nil {
+		return x.SecondsPerUpdate
 	}
 	return 0
 }
@@ -360,7 +369,7 @@ var File_internal_epoch_capacity_capacitypb_capacity_proto protoreflect.FileDesc
 
 const file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc = "" +
 	"\n" +
-	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"\xf7\x02\n" +
+	"1internal/epoch/capacity/capacitypb/capacity.proto\x12\racfl.capacity\"\xa5\x03\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x01 \x01(\bR\tisCurrent\x12&\n" +
@@ -371,7 +380,9 @@ const file_internal_epoch_capacity_capacitypb_capacity_proto_rawDesc = "" +
 	"disk_bytes\x18\x06 \x01(\x03R\tdiskBytes\x120\n" +
 	"\x14exclusive_disk_bytes\x18\a \x01(\x03R\x12exclusiveDiskBytes\x123\n" +
 	"\bprogress\x18\b \x01(\v2\x17.acfl.capacity.ProgressR\bprogress\x12,\n" +
-	"\x12first_cached_stamp\x18\t \x01(\x04R\x10firstCachedStampJ\x04\b\x04\x10\x05\"?\n" +
+	"\x12first_cached_stamp\x18\t \x01(\x04R\x10firstCachedStamp\x12,\n" +
+	"\x12seconds_per_update\x18\n" +
+	" \x01(\x01R\x10secondsPerUpdateJ\x04\b\x04\x10\x05\"?\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// sendUninvitedCheckIn begins a round without an ask.
+func (c *testCluster) sendUninvitedCheckIn(nodeID uint64, clientID string) error {
+	_, err := c.getCoordinator(nodeID).CheckIn(c.ctx, api.CheckInRequest{
+		ClientID: clientID, TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(0, -1),
+	})
+	return err
+}
+
+// runAfterSlowEpochs calls test after two epochs of 15 s, on disks with room for a few hundred updates.
+func runAfterSlowEpochs(t *testing.T, test func(*smallDiskCluster)) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		c.contributeUpdate(1, 0, 0)
+		c.flushEpoch(1)
+		for id := range c.nodes {
+			c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetPublicationBytes()+(256<<10))
+		}
+		setFailing := func(isFailing bool) {
+			for id := range c.nodes {
+				c.areBlobsFailing[id].Store(isFailing)
+			}
+		}
+		for marker := 1; marker <= 2; marker++ {
+			c.contributeUpdate(1, 0, marker)
+			setFailing(true)
+			time.AfterFunc(15*time.Second, func() { setFailing(false) })
+			require.Value(c.getCoordinator(1).Ledger.RequestSeal(c.ctx, 0, false))
+			for c.getCoordinator(1).GetStatus().AppliedUpdateCount <= uint64(marker) {
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		test(c)
+	})
+}
+
+func TestUninvitedRoundsAreLimitedBeforeTheirUploadsArrive(t *testing.T) {
+	runAfterSlowEpochs(t, func(c *smallDiskCluster) {
+		const checkInCount = 300
+		rate, admittedCount := c.getCoordinator(1).Capacity.GetLimit().UpdatesPerSecond, 0
+		for index := range checkInCount {
+			if err := c.sendUninvitedCheckIn(1, fmt.Sprint("uninvited", index)); err == nil {
+				admittedCount++
+			} else {
+				c.expectCode(err, api.CodeOverloaded)
+			}
+		}
+		require.True(c, rate < checkInCount/2 && 0 < admittedCount && float64(admittedCount) <= 3+rate,
+			"%d of %d simultaneous check-ins were admitted at a limit of %.0f a second", admittedCount, checkInCount, rate)
+		require.Value(c.getCoordinator(1).AdmitUpload(c.ctx, "uninvited0", 1))
+	})
+}
+
+func TestRestartedNodeAdmitsNoMoreThanTheOthers(t *testing.T) {
+	runAfterSlowEpochs(t, func(c *smallDiskCluster) {
+		leader, restarted, other := c.listNodes()
+		c.stopNode(restarted)
+		c.configureNode(restarted, func(options *Options) { options.Registerer = nil })
+		c.startNode(restarted)
+		time.Sleep(3 * time.Second)
+		getRate := func(nodeID uint64) float64 { return c.getCoordinator(nodeID).Capacity.GetLimit().UpdatesPerSecond }
+		expected := max(getRate(leader), getRate(other))
+		require.True(c, getRate(restarted) <= 1.2*expected,
+			"the restarted node admits %.0f updates a second, and the others %.0f", getRate(restarted), expected)
+	})
+}
+
+func TestLateUploadsLimitTheRoundsOnSlowLinks(t *testing.T) {
+	const uploadCount = 70
+	// The second case is a cluster of distant regions, whose uploads never were faster.
+	for _, firstDelay := range []time.Duration{0, 250 * time.Millisecond} {
+		runWithCluster(t, func(c *testCluster) {
+			nodeID := c.getCoordinator(1).Ledger.Replica.GetHealth().LeaderID%testNodeCount + 1
+			var requests []api.UploadRequest
+			for marker := range 1 + uploadCount {
+				clientID, body := fmt.Sprint("client", marker), encodeBody(0, 0)
+				ticket := c.checkInWithLocale(clientID, "", encodeBody(0, -1)).Ticket
+				requests = append(requests, api.UploadRequest{ClientID: clientID, Sequence: 1, Ticket: ticket, ExampleCount: 1, Body: body})
+			}
+			c.network.SetDelay(firstDelay, firstDelay)
+			c.sendUpload(nodeID, requests[0])
+			c.network.SetDelay(250*time.Millisecond, 250*time.Millisecond)
+			var uploads sync.WaitGroup
+			for _, request := range requests[1:] {
+				uploads.Go(func() { c.sendUpload(nodeID, request) })
+			}
+			// The ask is decided a round trip after its start.
+			time.Sleep(200 * time.Millisecond)
+			var deferral api.DeferralReason
+			uploads.Go(func() { deferral = c.sendAsk(nodeID, 2*uploadCount).Deferral })
+			time.Sleep(500 * time.Millisecond)
+			err := c.sendUninvitedCheckIn(nodeID, "uninvited")
+			uploads.Wait()
+			isLate := firstDelay == 0
+			require.True(c, (deferral == api.DeferralCapacity) == isLate && (err != nil) == isLate,
+				"after a first delay of %v, the ask has the deferral %q, and the uninvited check-in the error %v", firstDelay, deferral, err)
+			c.network.SetDelay(0, 0)
+			require.NoError(c, c.sendUninvitedCheckIn(nodeID, "uninvited"))
+		})
+	}
+}
