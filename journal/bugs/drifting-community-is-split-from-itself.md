@@ -4,7 +4,9 @@
 
 **Cause.** The search compared new signatures with outdated ones.
 
-**Fix.** If most of one side have changed their signatures, and under 4 of the other have reported since, the split is pending.
+**The present fix** is [a continuation](../continuation-of-a-drifting-group.md). The rest of this entry describes the two attempts before it. Only the reset of the centroid remains of them.
+
+**First fix.** If most of one side have changed their signatures, and under 4 of the other have reported since, the split is pending.
 It is tested once 4 clients report on the outdated side, and dropped once 4 of that side's clients report on the other.
 
 **Failed attempt.** Waiting only for the larger side passed the script. The property test with nightly dialects then showed the mirror image: the last clients to return were split off, several times a night.
@@ -23,7 +25,7 @@ A test now resets a centroid that is further from the mean of the group's latest
 
 ## A drift over days
 
-If the others keep reporting, as during an app's rollout, the split is right when it is made. The parent is retired once it is empty. **This is open:** `TestCommunityThatDriftsOverDaysKeepsItsGroup` is an expected failure.
+If the others keep reporting, as during an app's rollout, the split is right when it is made. The parent is retired once it is empty.
 
 **Failed attempt.** A group that had lost four fifths of its clients to a younger one reclaimed that one, with its centroid, its candidate and later its head.
 The independent tester `late` (a model) then found four bugs in it. It replaced the head of a paused group without approval. The publisher counted the clients from before the drift,

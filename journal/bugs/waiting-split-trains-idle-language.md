@@ -5,12 +5,11 @@
 
 **Invariant.** A group's model is not trained for long by a part of its clients that the reviewer has already told apart.
 
-**Fix.** The wait ends after 24 consecutive reports of clients that the split has already collected, which is the existing sign that no others are expected.
+**Failed attempt.** The wait ended after 24 consecutive reports of clients that the split had collected. With real nodes the excess loss was still 0.014, 0.036 and 0.150.
+A dialect whose clients each report once was not helped at all. No bound can work: until the others report, such a dialect and a drift of the whole community send the same updates, and only the drift may train the head.
 
-**Only in part.** With real nodes the excess loss is now 0.014, 0.036 and 0.150 in three runs, and 0.022 in the control; 0.4.0 had 0.013.
-So the clients can still train the head too far before their 24th report. Removing the wait would end that, and reopen the split of a drifting community.
+**Fix.** No split of over 24 clients waits, and a smaller one only until the changed clients report again. The ID is [corrected afterwards](../continuation-of-a-drifting-group.md), when the two cases differ.
 
-**Cost.** If a few clients of a drifting community report that often before any other returns, the community is split from itself, as in 0.4.0.
-The case in which the idle clients are the smaller side was not examined.
+**Cost.** A drifting community is in two groups for a while, as in 0.4.0. As there, the updates before the split train the parent.
 
-**Test.** `TestDialectWhoseSplitWaitsDoesNotTrainItsIdleLanguage`, whose distance rose from 0.03 to 0.38 without the fix.
+**Test.** `TestNewDialectDoesNotTrainItsIdleLanguage`. With the wait, the distance rose from 0.03 to 0.16 in its two cases of gradual arrival.

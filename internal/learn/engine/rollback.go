@@ -100,13 +100,14 @@ func (e *Editor) restoreFoldedGroups(ctx context.Context, id uint64, checkpoints
 	return events, nil
 }
 
-// withdrawEntries removes the entries that the group id has published after restored. Each head and each checkpoint
-// that is one of them points to restored instead. A live or folded group with such a head loses all its own IDs too,
+// withdrawEntries removes the entries that the group id has published after restored, and all those of the ended groups that started from one.
+// Each head and each checkpoint that is one of them points to restored instead. A live group with such a head loses all its own IDs too,
 // since its devices have trained from that head. The versions in which a child served one are discarded.
 // It returns the rollbacks of the live ones.
 func (e *Editor) withdrawEntries(id uint64, restored *registry.Entry) (events []Event) {
-	withdrawal := e.newWithdrawal(id, restored)
-	isWithdrawn := func(entry *registry.Entry) bool { return withdrawal.Contains(entry.ID) }
+	withdrawals := e.listWithdrawals(id, restored)
+	isWithdrawnID := func(entryID registry.ID) bool { return containsID(withdrawals, entryID) }
+	isWithdrawn := func(entry *registry.Entry) bool { return isWithdrawnID(entry.ID) }
 	for _, seed := range e.state.Pool.ListGroups() {
 		if former := e.state.Groups[seed.ID]; isWithdrawn(former.Head) {
 			e.repointGroup(seed.ID, restored, former.CreatedVersion, nil)
@@ -127,16 +128,36 @@ func (e *Editor) withdrawEntries(id uint64, restored *registry.Entry) (events []
 			group.Checkpoints[index] = checkpoint.replaceEntries(isWithdrawn, restored)
 		}
 		group.Check.FoldedChildren = slices.DeleteFunc(group.Check.FoldedChildren, func(child *check.FoldedChild) bool {
-			if !withdrawal.Contains(registry.ID{Group: child.EntryGroup, Version: child.EntryVersion, Index: child.EntryIndex}) {
+			if !isWithdrawnID(getOrigin(child)) {
 				return false
 			}
 			group.addWithdrawals(e.newWithdrawal(child.Group, restored))
+			e.replacePool(e.state.Pool.DiscardVersions(seed.ID, child.Group, e.state.Version))
 			return true
 		})
 		e.state.Groups[seed.ID] = group
 	}
-	e.state.Groups[id].addWithdrawals(withdrawal)
+	e.state.Groups[id].addWithdrawals(withdrawals[0])
 	return events
+}
+
+// listWithdrawals returns that of the rollback of the group id to restored, followed by those of the ended groups that descend from its entries.
+func (e *Editor) listWithdrawals(id uint64, restored *registry.Entry) []registry.Withdrawal {
+	withdrawals := []registry.Withdrawal{e.newWithdrawal(id, restored)}
+	for index := 0; index < len(withdrawals); index++ {
+		for _, seed := range e.state.Pool.ListGroups() {
+			for _, child := range e.state.Groups[seed.ID].Check.FoldedChildren {
+				if added := e.newWithdrawal(child.Group, restored); withdrawals[index].Contains(getOrigin(child)) && !slices.Contains(withdrawals, added) {
+					withdrawals = append(withdrawals, added)
+				}
+			}
+		}
+	}
+	return withdrawals
+}
+
+func containsID(withdrawals []registry.Withdrawal, id registry.ID) bool {
+	return slices.ContainsFunc(withdrawals, func(withdrawal registry.Withdrawal) bool { return withdrawal.Contains(id) })
 }
 
 func (e *Editor) newWithdrawal(id uint64, restored *registry.Entry) registry.Withdrawal {
@@ -147,12 +168,25 @@ func (e *Editor) newWithdrawal(id uint64, restored *registry.Entry) registry.Wit
 	return withdrawal
 }
 
-// addFoldedChildren remembers what a rollback of another group needs of the group id, which can outlast its fold's checkpoint.
-func (g *Group) addFoldedChildren(id uint64, folded *Group) {
-	all := slices.Concat(g.Check.FoldedChildren, folded.Check.FoldedChildren)
-	if head := folded.Head.ID; head.Group != id && !head.IsInitial() {
-		all = append(all, &check.FoldedChild{Group: id, EntryGroup: head.Group, EntryVersion: head.Version, EntryIndex: head.Index})
+func newFoldedChild(id uint64, origin registry.ID) *check.FoldedChild {
+	return &check.FoldedChild{Group: id, EntryGroup: origin.Group, EntryVersion: origin.Version, EntryIndex: origin.Index}
+}
+
+// getOrigin returns the entry whose withdrawal extends to all models of child.
+func getOrigin(child *check.FoldedChild) registry.ID {
+	return registry.ID{Group: child.EntryGroup, Version: child.EntryVersion, Index: child.EntryIndex}
+}
+
+// listFoldedChildren returns what a rollback of another group needs once this one, whose ID is id, is folded. That can outlast the fold's checkpoint.
+func (g *Group) listFoldedChildren(id uint64) []*check.FoldedChild {
+	if head := g.Head.ID; head.Group != id && !head.IsInitial() {
+		return append(slices.Clone(g.Check.FoldedChildren), newFoldedChild(id, head))
 	}
+	return g.Check.FoldedChildren
+}
+
+func (g *Group) addFoldedChildren(children ...*check.FoldedChild) {
+	all := slices.Concat(g.Check.FoldedChildren, children)
 	slices.SortStableFunc(all, func(left, right *check.FoldedChild) int { return cmp.Compare(left.EntryVersion, right.EntryVersion) })
 	g.Check.FoldedChildren = all[max(0, len(all)-maxWithdrawalCount):]
 }

@@ -210,7 +210,7 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 		to.CentroidMass = min(to.CentroidMass+from.CentroidMass, p.config.CentroidMemory)
 		to.ActiveAt = max(to.ActiveAt, from.ActiveAt)
 	}
-	pool := p.replaceSeeds(group.ID, next)
+	pool := p.replaceSeeds(group.ID, next).redirectOutflows(group.ID, successorID)
 	if change.Type == api.EventMerge {
 		pool = pool.redirectBoundaries(group.ID, successorID)
 	}

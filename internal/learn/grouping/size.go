@@ -19,11 +19,6 @@ func ComputeGap(lastMilliseconds, nowMilliseconds uint64, isFirst bool) uint32 {
 	return uint32(min((max(nowMilliseconds, lastMilliseconds)-lastMilliseconds)/1000, math.MaxUint32))
 }
 
-// IsFirstInGroup reports whether the client is known to be new, or to have sent its previous update to another group.
-func (u *Update) IsFirstInGroup() bool {
-	return u.GapSeconds != nil && *u.GapSeconds == math.MaxUint32 || cmp.Or(u.PreviousGroup, u.Group) != u.Group
-}
-
 // GetSize returns the group's client count. While that is unknown it returns the support, which is about as large.
 func (s *Seed) GetSize() float64 { return s.state.getSize() }
 
@@ -98,6 +93,10 @@ func (p *Plan) countClient(update *Update, group *SeedState) {
 		departedCount := min(remainder, previous.next.state.DepartedClientCount)
 		previous.next.state.DepartedClientCount -= departedCount
 		remainder -= departedCount
+	}
+	if previous != nil && previous.next.state != group {
+		previous.next.state.addOutflow(update.Group, remainder)
+		group.addOutflow(update.PreviousGroup, -remainder)
 	}
 	// An inherited count has anticipated this client.
 	inheritedCount := 0.0

@@ -7,77 +7,36 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// When a whole community drifts, the clients that have reported since differ from the outdated signatures of the others,
-// as a dialect would. Only later reports tell the two apart, so such a split stays pending until then.
+// maxDriftSampleClients bounds the updates for which canBeDrift postpones a split.
+const maxDriftSampleClients = 24
 
-// timeResolutionSeconds exceeds the error of a signature's time, which is that of its epoch less a staleness in whole seconds.
-const timeResolutionSeconds = 2
-
-// outdatedSide is a side of a partition that has hardly reported since most of the other side changed their signatures.
-type outdatedSide struct {
-	isInside bool
-	clients  []grouping.ClientKey
-	// changedAt is the median time of those changes.
-	changedAt float64
-	// confirmingClients have since reported on this side, and movedClients are those of clients that have reported on the other.
-	confirmingClients, movedClients map[grouping.ClientKey]bool
-}
-
-// findOutdatedSide returns nil if both sides of found are current.
-func findOutdatedSide(found candidate) *outdatedSide {
+// canBeDrift reports whether most of one side of found have come from the other side with their last report, and the other
+// has hardly reported since. The whole community may then have drifted, and its parts would be too small to follow that.
+//
+// Meanwhile the changed side trains the other's model. So this holds only in a small sample, and until the changed clients report again.
+func (r *round) canBeDrift(found candidate) bool {
 	inside := found.listInside()
-	sides := [2][]*member{excludeMembers(found.cohort.members, inside), inside}
-	for index, members := range sides {
-		// A client that has joined the group since this side's reports shows no drift of the group's community.
-		changeTimes, reportedAt := make([]float64, len(sides[1-index])), findLastReportTime(members)
-		for position, m := range sides[1-index] {
-			if m.joinedAt <= reportedAt+timeResolutionSeconds {
-				changeTimes[position] = m.changedAt
-			}
-		}
-		side := &outdatedSide{
-			isInside: index == 1, changedAt: grouping.ComputeMedian(changeTimes),
-			confirmingClients: map[grouping.ClientKey]bool{}, movedClients: map[grouping.ClientKey]bool{},
-		}
-		for _, m := range members {
-			side.clients = append(side.clients, m.client)
-			side.addReport(m, side.isInside)
-		}
-		if side.changedAt > 0 && !side.isConfirmed() {
-			return side
-		}
-	}
-	return nil
+	outside := excludeMembers(found.cohort.members, inside)
+	return len(found.cohort.members) <= maxDriftSampleClients && (r.hasJustLeft(inside, outside) || r.hasJustLeft(outside, inside))
 }
 
-// findLastReportTime returns the time since which minSideClients of members have reported, or 0 if they are fewer.
-func findLastReportTime(members []*member) float64 {
-	if len(members) < minSideClients {
-		return 0
+func (r *round) hasJustLeft(side, otherSide []*member) bool {
+	other := estimateMembers(otherSide)
+	var reportTimes []float64
+	for _, m := range side {
+		if m.previous == nil {
+			continue
+		}
+		own := estimateMembers(excludeMembers(side, []*member{m}))
+		m.previous.decodeSignature(r.buffer)
+		if float64(tensor.SquaredDistance(r.buffer, other.Centroid))-other.Noise < float64(tensor.SquaredDistance(r.buffer, own.Centroid))-own.Noise {
+			reportTimes = append(reportTimes, m.seenAt)
+		}
 	}
-	times := make([]float64, len(members))
-	for index, m := range members {
-		times[index] = m.signedAt
-	}
-	slices.Sort(times)
-	return times[len(times)-minSideClients]
+	changedAt := grouping.ComputeMedian(reportTimes)
+	confirmingMembers := slices.DeleteFunc(slices.Clone(otherSide), func(m *member) bool { return m.seenAt < changedAt })
+	return 2*len(reportTimes) > len(side) && len(confirmingMembers) < minSideClients
 }
-
-// addReport counts the last report of m, which lies inside the partition's boundary or not.
-func (s *outdatedSide) addReport(m *member, isInside bool) {
-	switch {
-	case m.signedAt < s.changedAt-timeResolutionSeconds || s.isConfirmed() || s.hasMoved():
-	case isInside == s.isInside:
-		s.confirmingClients[m.client] = true
-	case slices.Contains(s.clients, m.client):
-		s.movedClients[m.client] = true
-	}
-}
-
-func (s *outdatedSide) isConfirmed() bool { return len(s.confirmingClients) >= minSideClients }
-
-// hasMoved reports whether the side's clients follow the others.
-func (s *outdatedSide) hasMoved() bool { return len(s.movedClients) >= minSideClients }
 
 // estimateDriftedCentroid returns the mean of group's latest clients if its centroid is further from that than they are, or nil.
 // The running mean would follow them only over its whole memory. Meanwhile it locates new models among clients that they do not suit.

@@ -25,11 +25,8 @@ type member struct {
 	remainder      []byte
 	remainderScale float32
 	seenAt         float64
-	// signedAt is the time at which the client last computed the signature, and changedAt the time at which it
-	// first did. changedAt is 0 if the client has had no other signature.
-	signedAt, changedAt float64
-	// joinedAt is the time of the client's first report to its group, or 0 if that is unknown.
-	joinedAt float64
+	// previous has the signature that the client's last report has replaced, if both were in the same small sample.
+	previous *member
 	// logDistance is the logarithm of the squared distance from the winner when the member last competed,
 	// and meanLogDistance the mean of the group's clients with about the same exampleCount at that time.
 	logDistance, meanLogDistance float64
@@ -69,7 +66,13 @@ func (m *member) addRemainder(sample *Sample, buffer []float32) {
 	}
 }
 
-func (m *member) countBytes() int { return memberOverheadBytes + len(m.values) + len(m.remainder) }
+// countBytes returns 0 if m is nil.
+func (m *member) countBytes() int {
+	if m == nil {
+		return 0
+	}
+	return memberOverheadBytes + len(m.values) + len(m.remainder) + m.previous.countBytes()
+}
 
 func (m *member) decodeSignature(signature []float32) {
 	tensor.ScaleI8(signature, m.values, m.scale)

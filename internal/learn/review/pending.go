@@ -43,8 +43,6 @@ type pendingSplit struct {
 	// The members last grew by searchGrowth at extendedAt, to extendedCount.
 	extendedAt    float64
 	extendedCount int
-	// outdatedSide, unless nil, postpones the tests until it is confirmed. The split is dropped if that side moves or has left.
-	outdatedSide *outdatedSide
 }
 
 func (p *pendingSplit) isInside(sample *Sample) bool {
@@ -79,24 +77,13 @@ func (p *pendingSplit) findClient(client grouping.ClientKey) int {
 // collectMember offers m, whose report is sample, to the pending splits of its group.
 func (r *Reviewer) collectMember(m *member, sample *Sample) {
 	for _, p := range r.pendingSplits {
-		if p.parent == sample.Group && p.outdatedSide != nil {
-			// Members that keep reporting would train the model of the idle side, which is worse than a wrong split.
-			if p.outdatedSide.addReport(m, p.isInside(sample)); p.outdatedSide.isConfirmed() || p.repeatCount >= maxRepeatCount {
-				p.outdatedSide = nil
-			}
-		}
 		if p.parent != sample.Group || len(p.members) >= min(p.testSize, r.getPendingLimit()) {
 			continue
 		}
-		// The reports of one side alone say nothing of its share.
-		weight := 1.0
-		if p.outdatedSide != nil {
-			weight = 0
-		}
-		if p.reportCount += weight; !p.isInside(sample) {
+		if p.reportCount++; !p.isInside(sample) {
 			continue
 		}
-		p.insideCount += weight
+		p.insideCount++
 		if index := p.findClient(m.client); index >= 0 {
 			p.members[index] = m
 			p.repeatCount++
@@ -117,9 +104,7 @@ func (r *reservoir) getPendingLimit() int { return r.getCohortLimit() / 4 }
 func (r *round) isPending(found candidate) bool {
 	inside := found.listInside()
 	return slices.ContainsFunc(r.pendingSplits, func(p *pendingSplit) bool {
-		// One that waits is not tested, so it must not hide a part of its clients.
-		return math.Sqrt2*p.searchSeparation > found.leastSeparation && isMostlyWithin(inside, p.members) &&
-			(p.outdatedSide == nil || isMostlyWithin(p.members, inside))
+		return math.Sqrt2*p.searchSeparation > found.leastSeparation && isMostlyWithin(inside, p.members)
 	})
 }
 
@@ -128,7 +113,6 @@ func (r *round) addPendingSplit(parent *grouping.Seed, found candidate) {
 	p := &pendingSplit{
 		parent: parent.ID, extendedAt: r.lastSeenAt, extendedCount: len(inside), searchSeparation: found.leastSeparation,
 		insideCount: float64(len(inside)), reportCount: float64(len(inside) + len(excludeMembers(r.getSample(parent.ID).members, inside))),
-		outdatedSide: findOutdatedSide(found),
 	}
 	p.setCandidate(found, r.config)
 	r.pendingSplits = append(r.pendingSplits, p)
@@ -158,13 +142,6 @@ func (r *round) reviewPendingSplits() {
 
 // testPendingSplit reports whether p is decided.
 func (r *round) testPendingSplit(parent *grouping.Seed, p *pendingSplit) (isDecided bool) {
-	if p.outdatedSide != nil {
-		// The clients that have moved may be only the rest of a dialect.
-		if p.outdatedSide.hasMoved() {
-			r.getSample(parent.ID).search = testRecord{}
-		}
-		return p.outdatedSide.hasMoved() || r.lastSeenAt-p.outdatedSide.changedAt > r.getAbsenceLimit(parent)
-	}
 	sample := r.getSample(parent.ID)
 	hasAllClients := r.isComplete(sample) && (p.repeatCount >= min(maxRepeatCount, len(p.members)) || r.now-p.extendedAt > pendingIdleSeconds)
 	isFinal := hasAllClients || p.repeatCount >= maxRepeatCount || len(p.members) >= r.getPendingLimit()

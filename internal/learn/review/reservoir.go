@@ -188,26 +188,23 @@ func (r *reservoir) isValidSignature(signature []float32) bool {
 func (r *reservoir) addSample(sample *Sample, arrivedAt, seenAt float64) *member {
 	values, scale := quantizeSignature(sample.Signature)
 	m, isKnown := r.members[sample.Client]
-	signedAt := seenAt - float64(sample.StalenessSeconds)
 	if !isKnown || m.scale != scale || !slices.Equal(m.values, values) {
-		joinedAt := 0.0
-		if sample.IsFirstInGroup() {
-			joinedAt = signedAt
-		}
+		var previous *member
 		if isKnown {
-			if arrivedAt, joinedAt = m.arrivedAt, m.joinedAt; m.group != sample.Group {
+			if arrivedAt = m.arrivedAt; m.group != sample.Group {
 				r.groups[m.group].departureCount++
-				joinedAt = signedAt
+			} else if len(r.groups[m.group].members) <= maxDriftSampleClients {
+				previous = &member{values: m.values, scale: m.scale, remainder: m.remainder, remainderScale: m.remainderScale}
 			}
 			r.removeMember(m)
 		}
-		m = &member{client: sample.Client, values: values, scale: scale, arrivedAt: arrivedAt, joinedAt: joinedAt}
-		// The sample may have evicted the earlier signature of a returning client.
-		if m.addRemainder(sample, r.buffer); isKnown || arrivedAt == 0 && sample.Balance != 0 {
-			m.changedAt = signedAt
-		}
+		m = &member{client: sample.Client, values: values, scale: scale, arrivedAt: arrivedAt, previous: previous}
+		m.addRemainder(sample, r.buffer)
+	} else {
+		r.byteCount -= m.previous.countBytes()
+		m.previous = nil
 	}
-	m.seenAt, m.signedAt, m.exampleCount, m.hasCompeted = seenAt, signedAt, sample.ExampleCount, false
+	m.seenAt, m.exampleCount, m.hasCompeted = seenAt, sample.ExampleCount, false
 	r.getSample(sample.Group).addDistance(sample.SquaredDistance, m.exampleCount)
 	r.storeMember(m, sample.Outcome)
 	r.evictionRate *= 1 - 1.0/runningMeanMemory

@@ -86,5 +86,5 @@ func (r *round) promoteSpare(members []*member) bool {
 	found = r.compareWithGroup(found.listInside(), parent, getSplitRequirement(r.config)).candidate
 	remaining := r.getSample(parent.ID).members
 	return found.supportsSplit(r.config.MinGroupClients) && len(excludeMembers(remaining, found.listInside())) >= r.config.MinGroupClients &&
-		findOutdatedSide(found) == nil && r.proposeSplit(parent, found, r.measureSampledShare(parent, found))
+		r.proposeSplit(parent, found, r.measureSampledShare(parent, found))
 }

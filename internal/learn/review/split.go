@@ -38,7 +38,7 @@ func (r *round) searchGroup(group *grouping.Seed) {
 		inside := found.listInside()
 		switch {
 		case isMostlyWithin(inside, decided) || r.isPending(found):
-		case !r.isComplete(sample) || !found.isConclusive(r.config) || findOutdatedSide(found) != nil:
+		case !r.isComplete(sample) || !found.isConclusive(r.config):
 			r.addPendingSplit(group, found)
 		default:
 			r.proposeSplit(group, found, r.measureSampledShare(group, found))
@@ -83,6 +83,10 @@ func (r *round) canSplit(group *grouping.Seed) bool {
 // proposeSplit adds the split of found from parent, unless the next review would merge the child into a third group.
 // childShare is relative to parent before this review. The parent keeps the larger side of each further split.
 func (r *round) proposeSplit(parent *grouping.Seed, found candidate, childShare float64) bool {
+	if r.canBeDrift(found) {
+		r.getSample(parent.ID).search = testRecord{} // The reports that end the doubt need not change the sample.
+		return false
+	}
 	revision, remainingShare := parent.GetState().Revision, 1.0
 	var taken []*member
 	for _, s := range r.splits {

@@ -83,6 +83,10 @@ func runLaggingDialects(t *testing.T, s schedule, isTrained bool) {
 		}
 		f.flushEpoch(1)
 	}
+	// Some clients have then not reported for days, and their groups are split from them until they do.
+	if s.dialectUpdatesPerHour > 0 {
+		f.runRounds(2, 1, all...)
+	}
 	for _, event := range f.backend.events[eventCount:] {
 		require.True(t, event.Successor == 0 || !slices.Contains(groups, event.Group),
 			"group %d has ended at hour %.0f: %s", event.Group, event.TaskTimeSeconds/secondsPerHour, event.Evidence)
@@ -122,67 +126,6 @@ func TestDialectsKeepTheirGroupsWhateverTheirLag(t *testing.T) {
 				runLaggingDialects(t, s, isTrained)
 			})
 		}
-	}
-}
-
-func TestCommunityThatDriftsAsAWholeKeepsItsGroup(t *testing.T) {
-	for _, returningCount := range []int{1, 3, 6, 12} {
-		t.Run(fmt.Sprintf("%d clients an epoch", returningCount), func(t *testing.T) {
-			t.Parallel()
-			f := newDecidingFleet(t)
-			other, community := f.addCommunity(f.drawPoint(nil, 1), 60, 60), f.addCommunity(f.drawPoint(nil, 1), 40, 40)
-			f.trainUntilGrouped(other, community)
-			f.runRounds(4, 6, other, community)
-			group, eventCount := f.findGroup(community), len(f.backend.events)
-			moveOptima(f.drawPoint(nil, 0.4), community)
-			for devices := range slices.Chunk(slices.Repeat(community.devices, 3), returningCount) {
-				for _, device := range append(slices.Clone(devices), other.devices[f.random.IntN(len(other.devices))]) {
-					require.NoError(t, f.backend.Upload(t.Context(), f.prepareUpload(device)))
-				}
-				f.flushEpoch(1)
-			}
-			require.True(t, f.findGroup(community) == group && len(f.backend.events) == eventCount,
-				"the community of group %d is in group %d after the events %+v", group, f.findGroup(community), f.backend.events[eventCount:])
-		})
-	}
-}
-
-func TestClientsThatDriftApartAreSplitOnceTheOthersReport(t *testing.T) {
-	t.Parallel()
-	f := newDecidingFleet(t)
-	language := f.addCommunity(f.drawPoint(nil, 1), 60, 60)
-	dialect := f.addCommunity(slices.Clone(language.optimum), 20, 20)
-	f.runRounds(12, 6, language, dialect)
-	require.True(t, len(f.backend.state.Groups) == 1, "one community has %d groups", len(f.backend.state.Groups))
-	moveOptima(f.drawPoint(nil, dialectDistance), dialect)
-	f.runRounds(2, 2, dialect)
-	f.runRounds(1, 2, language)
-	require.True(t, f.findGroup(dialect) != f.findGroup(language), "the dialect has no group")
-}
-
-func TestCommunityThatDriftsOverDaysKeepsItsGroup(t *testing.T) {
-	for _, distance := range []float64{dialectDistance, 3} {
-		t.Run(fmt.Sprintf("distance %v", distance), func(t *testing.T) {
-			t.Parallel()
-			f := newDecidingFleet(t)
-			other, community := f.addCommunity(f.drawPoint(nil, 1), 60, 60), f.addCommunity(f.drawPoint(nil, 1), 40, 40)
-			f.trainUntilGrouped(other, community)
-			f.runRounds(4, 6, other, community)
-			group, drifted := f.findGroup(community), &fleetCommunity{optimum: f.drawPoint(community.optimum, distance)}
-			oldestVersion := f.backend.state.Version
-			for len(community.devices) > 0 {
-				for _, device := range community.devices[:8] {
-					device.community, drifted.devices = drifted, append(drifted.devices, device)
-				}
-				community.devices = community.devices[8:]
-				moveOptima(make([]float32, fleetParameterCount), drifted)
-				f.runRounds(4, 6, other, community, drifted)
-			}
-			checkpoints := f.backend.state.Groups[f.findGroup(drifted)].Checkpoints
-			require.True(t, f.measureServedDistance(drifted) < 0.15, "its model is at the distance %.2f", f.measureServedDistance(drifted))
-			require.True(xfail.Mark(t), f.findGroup(drifted) == group && checkpoints[0].Version <= oldestVersion,
-				"the community of group %d is in group %d of %d", group, f.findGroup(drifted), len(f.backend.state.Groups))
-		})
 	}
 }
 
@@ -274,7 +217,7 @@ func TestDriftBesideDepartedClientsBlocksNoLaterDialect(t *testing.T) {
 	}
 }
 
-func TestReportsDuringAWaitDoNotInflateAChild(t *testing.T) {
+func TestRepeatedReportsBesideIdleClientsDoNotInflateAChild(t *testing.T) {
 	t.Parallel()
 	f := newDecidingFleet(t)
 	language := f.addCommunity(f.drawPoint(nil, 1), 120, 120)
@@ -313,18 +256,4 @@ func TestPauseDoesNotBlockReplacementAtMaxGroups(t *testing.T) {
 	f.runRounds(12, 4, language, dialect, late)
 	group := f.findGroup(late)
 	require.True(xfail.Mark(t), group != f.findGroup(language) && group != f.findGroup(dialect), "the distinct community has no group")
-}
-
-func TestDialectWhoseSplitWaitsDoesNotTrainItsIdleLanguage(t *testing.T) {
-	t.Parallel()
-	f := newDecidingFleet(t)
-	language := f.addCommunity(f.drawPoint(nil, 1), 120, 120)
-	dialect := f.addCommunity(slices.Clone(language.optimum), 20, 20)
-	f.runRounds(12, 6, language, dialect)
-	formerDistance := f.measureServedDistance(language)
-	moveOptima(f.drawPoint(nil, dialectDistance), dialect)
-	f.runRounds(42, 1.0/3, dialect)
-	distance := f.measureServedDistance(language)
-	require.True(t, distance < formerDistance+0.1,
-		"the distance of the language's model rose from %.2f to %.2f", formerDistance, distance)
 }

@@ -1,0 +1,130 @@
+package inprocess
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/review"
+	"github.com/acfl/acfl/internal/testutil/require"
+)
+
+// newDriftFleet returns two trained communities, of which a test changes the second.
+func newDriftFleet(t *testing.T) (f *fleet, other, community *fleetCommunity) {
+	f = newDecidingFleet(t)
+	other, community = f.addCommunity(f.drawPoint(nil, 1), 60, 60), f.addCommunity(f.drawPoint(nil, 1), 40, 40)
+	f.trainUntilGrouped(other, community)
+	f.runRounds(4, 6, other, community)
+	return f, other, community
+}
+
+// moveDevices gives the first count devices of source the data of target.
+func moveDevices(source, target *fleetCommunity, count int) {
+	for _, device := range source.devices[:count] {
+		device.community, target.devices = target, append(target.devices, device)
+	}
+	source.devices = source.devices[count:]
+	moveOptima(make([]float32, fleetParameterCount), target)
+}
+
+// requireGroupIsKept fails unless community is in group, which is one of two and has a checkpoint from before driftVersion.
+func (f *fleet) requireGroupIsKept(community *fleetCommunity, group, driftVersion uint64) {
+	f.t.Helper()
+	groups := f.backend.state.Groups
+	require.True(f.t, f.findGroup(community) == group && len(groups) == 2,
+		"the community of group %d is in group %d of %d", group, f.findGroup(community), len(groups))
+	require.True(f.t, groups[group].Checkpoints[0].Version <= driftVersion, "the group has no checkpoint from before the drift")
+	require.True(f.t, f.measureServedDistance(community) < 0.15, "its model is at the distance %.2f", f.measureServedDistance(community))
+}
+
+func TestCommunityThatDriftsAsAWholeKeepsItsGroup(t *testing.T) {
+	for _, returningCount := range []int{1, 3, 6, 12} {
+		t.Run(fmt.Sprintf("%d clients an epoch", returningCount), func(t *testing.T) {
+			t.Parallel()
+			f, other, community := newDriftFleet(t)
+			group, driftVersion := f.findGroup(community), f.backend.state.Version
+			moveOptima(f.drawPoint(nil, 0.4), community)
+			for devices := range slices.Chunk(slices.Repeat(community.devices, 3), returningCount) {
+				for _, device := range append(slices.Clone(devices), other.devices[f.random.IntN(len(other.devices))]) {
+					require.NoError(t, f.backend.Upload(t.Context(), f.prepareUpload(device)))
+				}
+				f.flushEpoch(0.25)
+			}
+			f.requireGroupIsKept(community, group, driftVersion)
+		})
+	}
+}
+
+func TestCommunityThatDriftsOverDaysKeepsItsGroup(t *testing.T) {
+	for _, distance := range []float64{dialectDistance, 3} {
+		for _, changesLeader := range []bool{false, true} {
+			t.Run(fmt.Sprintf("distance %v, leader changes %t", distance, changesLeader), func(t *testing.T) {
+				t.Parallel()
+				f, other, community := newDriftFleet(t)
+				group, driftVersion := f.findGroup(community), f.backend.state.Version
+				drifted := &fleetCommunity{optimum: f.drawPoint(community.optimum, distance)}
+				for len(community.devices) > 0 {
+					moveDevices(community, drifted, 8)
+					f.runRounds(2, 6, other, community, drifted)
+					if changesLeader && len(community.devices) == 8 {
+						f.backend.reviewer = review.New(1)
+					}
+				}
+				for round := 0; round < 20 && len(f.backend.state.Groups) > 2; round++ {
+					f.runRounds(1, 12, other, drifted)
+				}
+				require.True(t, f.findGroup(drifted) == group, "the community of group %d is in group %d", group, f.findGroup(drifted))
+				if !changesLeader {
+					f.requireGroupIsKept(drifted, group, driftVersion)
+				}
+			})
+		}
+	}
+}
+
+func TestDialectOfADepartedLanguageKeepsItsOwnGroup(t *testing.T) {
+	t.Parallel()
+	f, other, language := newDriftFleet(t)
+	dialect := &fleetCommunity{optimum: f.drawPoint(language.optimum, dialectDistance)}
+	moveDevices(language, dialect, 12)
+	f.runRounds(4, 6, other, language, dialect)
+	group := f.findGroup(dialect)
+	require.True(t, group != f.findGroup(language), "the dialect has no group")
+	f.runRounds(20, 12, other, dialect)
+	events := f.backend.events
+	require.True(t, f.findGroup(dialect) == group && events[len(events)-1].Type == api.EventRetire,
+		"the dialect of group %d is in group %d after the event %+v", group, f.findGroup(dialect), events[len(events)-1])
+}
+
+// In a small group, each changed client can send one update before the split.
+func TestNewDialectDoesNotTrainItsIdleLanguage(t *testing.T) {
+	for _, test := range []struct {
+		totalCount, clientCount, clientsPerEpoch int
+		maxDistance                              float64
+	}{
+		{140, 20, 10, 0.13}, {140, 20, 3, 0.13}, {140, 60, 4, 0.13}, {140, 90, 6, 0.13},
+		{40, 30, 4, 0.13}, {20, 10, 2, 0.13}, {20, 10, 10, 0.13}, {24, 18, 2, 0.2},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			f := newDecidingFleet(t)
+			language := f.addCommunity(f.drawPoint(nil, 1), test.totalCount, test.totalCount)
+			f.runRounds(12, 6, language)
+			require.True(t, len(f.backend.state.Groups) == 1, "one community has %d groups", len(f.backend.state.Groups))
+			dialect, formerDistance := &fleetCommunity{optimum: f.drawPoint(language.optimum, 0.6)}, f.measureServedDistance(language)
+			moveDevices(language, dialect, test.clientCount)
+			for devices := range slices.Chunk(slices.Repeat(dialect.devices, 4), test.clientsPerEpoch) {
+				for _, device := range devices {
+					require.NoError(t, f.backend.Upload(t.Context(), f.prepareUpload(device)))
+				}
+				f.flushEpoch(0.2)
+				distance := f.measureServedDistance(language)
+				require.True(t, distance < test.maxDistance,
+					"the distance of the language's model rose from %.2f to %.2f", formerDistance, distance)
+			}
+			f.runRounds(1, 2, language)
+			require.True(t, f.findGroup(dialect) != f.findGroup(language), "the dialect has no group")
+		})
+	}
+}

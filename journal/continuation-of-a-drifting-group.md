@@ -1,0 +1,37 @@
+# A drifting community keeps its ID by a swap, and not by a wait
+
+**Problem.** A community that drifts must keep its ID, name and checkpoints (R3.5). A new dialect must not train the model of its idle language.
+When the first changed clients report, the two cases have the same updates.
+
+| Option | Result |
+|---|---|
+| [Wait with the split](bugs/drifting-community-is-split-from-itself.md) | Five regressions. The last, [a wrong model for the idle side](bugs/waiting-split-trains-idle-language.md), is inherent. It never covered a drift over days |
+| Wait, and hold the releases meanwhile | Not built: a replicated state that meets pauses and rollbacks, and stops a drifting community's learning |
+| Split at once, and leave the ID to the changed side | Not built: a dialect would take its language's name, and its clients without a signature |
+| Pass only the name to the younger group | Not built: the ID and the checkpoints are still lost |
+| Merge the younger group into the older one, with its centroid, candidate and head | Built and removed. The result had parts of both groups, which gave four bugs |
+| Swap the two IDs, then retire the empty group as usual | Chosen |
+
+**Invariant.** The clients keep their whole group: centroid, candidate, optimizer, buffer and release check. For the older ID this is one further release, like an approval.
+
+| Bug of the earlier merge | Now |
+|---|---|
+| A rollback withdrew the group's earlier entries | The head is published again under the older ID, and the checkpoints are only that ID's. The younger group's entries are withdrawn with that head |
+| A paused group's head changed | A pause or a pin leaves the ordinary retirement |
+| The publisher revealed 15 clients | The count of contributors restarts |
+| The manifest ranked the model from before the drift first | A merged group's file keeps its rank for as long as it is published. That holds for every merge |
+| A leader change lost the lineage | Each seed stores its net outflows of clients, which the sizes already compute. If they are absent, the group is retired as in 0.4.0 |
+
+The engine decides when it applies a retirement. The reviewer lost its three times for each client, and the state of a waiting split.
+
+**Wrong guess.** Splitting at once seemed free once the ID returns. But dialects of 20 that report on some nights only, under a drift of 0.44 a day, were split every night.
+Their errors rose from 0.47 to 0.58 on average. So a group of up to 24 clients is not split while the previous signatures of one side lie on the other, and that has not reported since.
+The errors are then 0.48. The rule is a function of the sample, which keeps a previous signature in such groups, and it ends with the changed clients' next report.
+At worst, 18 of 24 clients moved the others' model from 0.05 to 0.15 (local training: 0.30). With a limit of 40 clients, 30 moved it to 0.33, which is why the limit is lower.
+Under a rate limit, clients that have not reported for days are still split off until they do. The errors there were no worse (0.37 against 0.42), and `TestDialectsKeepTheirGroupsWhateverTheirLag` now lets them report before it compares the IDs.
+
+**Costs.** Until the older group would retire, the community has the younger ID. That takes up to 7 days if 4 or more of its clients have left for good.
+The younger group's checkpoints end, as in any merge. A private task knows no outflows. A seed stores up to 8 of them.
+
+**Tests.** `TestCommunityThatDriftsAsAWholeKeepsItsGroup` no longer demands that there is no event. `TestCommunityThatDriftsOverDaysKeepsItsGroup` now passes, also across a leader change.
+`TestDialectOfADepartedLanguageKeepsItsOwnGroup` is the control, and `TestContinuationIsOneReleaseOfTheGroup` has the rollback.
