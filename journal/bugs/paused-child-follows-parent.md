@@ -14,4 +14,8 @@ The random histories of the registry now take the pause as an input of an offer.
 **A regression of that fix.** The independent tester `remnants` (a model) paused a child whose clients had already followed the parent, and they got a model 4 or 5 releases older, under the new ID. That breaks P3, which is worse than the bug.
 The group now records at its pause whether its head was still its publisher's latest entry, and keeps the head only then (`TestPauseOffersNoEarlierModel`). The wrong guess was that no client of a group has had more than its head.
 
-**Open.** A child that already follows its parent keeps following it during a pause (`TestPauseStopsChildThatFollowsItsParent`). Making the parent's latest entry its head would also replace its candidate, which can hold unreleased steps.
+**One rule for every pause.** That flag missed a child that already followed its parent, and the independent tester `late` (a model) showed that a pause of 0.4.0 or of a predecessor task lacked it.
+It was set by one of the four causes of a pause. Now each step and each edit stores the entry that such a client is offered, and the registry keeps that entry. An absent or withdrawn one stands for the publisher's latest.
+Making the parent's latest entry the head was rejected, since it changes the export and the model of deciding clients without an approval. The cost is one more stored model for such a child.
+
+Tests: `TestPauseStopsChildThatFollowsItsParent` (also after an upgrade and a restore; it includes `TestPauseOffersNoEarlierModel`), `TestChildOfAnInheritedPauseKeepsItsModel`, and a property of the registry's random histories: only an approval or a rollback changes a paused group's offer.

@@ -1,12 +1,22 @@
-# Five ways in which a rollback or a split does not undo a merge (open)
+# Five ways in which a rollback or a split did not undo a merge
 
 **Found by** the independent tester `remnants` (a model), each in at least 3 runs on three node processes. The losses are the excess of a quadratic loss; local training has 0.09.
-No fix was attempted. The causes and the proposals are the tester's, from reading. The expected failures are in `engine/incomplete_undo_test.go`.
 
-| Symptom | In 0.4.0 | Cause | Proposal |
+**Invariant.** A fold is undone once, and gives each side what it had: its group, head, size and pin. A model is withdrawn with the one that it descends from, unless its group can still be rolled back itself.
+The undoing used to guess those facts from the present state. The fold's checkpoint now records them (`grouping.FoldRecord`). A record of 0.4.0 has none, and is undone as before.
+
+| Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| A rollback past a merge that a split has undone returns the dialect again, pinned. It takes all clients of the live group, which then ends with its name | Yes | `restoreFoldedGroups` does not ask whether the fold was undone | Mark the fold in `splitGroup`, and skip it |
-| A rollback to the first checkpoint leaves one community in 6 to 22 pinned groups | 3 or 4 groups | Every later fold is now kept, those of the initial seeds too | Pin only a group that was distinct, or that an operator merged |
-| A child that released from a faulty parent and was merged back returns with the fault, and has no checkpoint | Yes | Only an inherited head is replaced | Withdraw the entries of a folded group that was split off after the checkpoint |
-| After merge, split, merge and split, the dialect starts from the language's model (0.004 to 0.50) | Yes | `hasCurrentEntry` requires that the folded group published its head | Accept any head that the successor did not publish |
-| After 60 clients are merged into a group of 40, the split leaves them the other side's head (0.485 against 0.002) | Yes | The child is the successor's side, so no undoing is recognized | Make the folded side the child |
+| A rollback past a merge that a split had undone returned the dialect again, and the copy took its clients | The rollback did not know of the split | The record names the split's child | `TestRollbackDoesNotDuplicateSeparatedDialect` |
+| A rollback to the first checkpoint left one community in 6 to 22 pinned groups | Every returned group was pinned | An initial seed that the reviewer removed before it passed any test returns without a pin | `TestRollbackPinsNoRedundantSeed` |
+| A child that released from a faulty parent and was merged back returned with the fault | Only a child's present head showed its descent | A group records the inherited head that its first release replaces. Withdrawals follow those records through all ended groups | `TestRollbackWithdrawsReleaseOfChildThatWasMergedBack` |
+| After merge, split, merge and split, the dialect started from the language's model (0.004 to 0.50) | The folded group had to have published its head | Any head but the successor's returns | `TestSecondUndoingOfMergeReturnsDialectModel` |
+| After 60 clients were merged into a group of 40, the split left them the other side's head (0.485) | The reviewer makes the smaller side the child | The engine reverses such a split | `TestSplitOfSuccessorSideUndoesMerge` |
+
+The random histories of the registry check the withdrawals against their own record of descent.
+
+**Rejected.** Skipping every separated fold: if the child has started from the merged model and released nothing, the rollback is the only way to its earlier model. It then still returns the group.
+
+**Costs.** To keep an initial seed that the reviewer found redundant, an operator must split and pin it. A reversed split drops the review's further splits of that group until the next search.
+
+**Open.** A group's checkpoints still end with its merge, so a fault of its own has no rollback afterwards (`TestGroupThatARollbackReturnsCanBeRolledBack`). Keeping them needs a new stored layout, and up to nine more models on disk for each fold.

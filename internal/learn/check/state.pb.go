@@ -70,7 +70,7 @@ func (x Result_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Verdict.Descriptor instead.
 func (Result_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // State is the release check of one group. Times are task time in seconds.
@@ -89,8 +89,8 @@ type State struct {
 	HeldCount  uint32 `protobuf:"varint,6,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
 	ResetCount uint32 `protobuf:"varint,7,opt,name=reset_count,json=resetCount,proto3" json:"reset_count,omitempty"`
 	Paused     bool   `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
-	// Set during a pause that began while the head was its publisher's latest entry, so that no client of the group has had a later one.
-	KeepsInheritedHead bool `protobuf:"varint,261,opt,name=keeps_inherited_head,json=keepsInheritedHead,proto3" json:"keeps_inherited_head,omitempty"`
+	// Set while the group is paused and has an inherited head: the entry that its clients without the device rule are offered.
+	PausedEntry *EntryID `protobuf:"bytes,262,opt,name=paused_entry,json=pausedEntry,proto3" json:"paused_entry,omitempty"`
 	// The version at which the candidate was last reset.
 	ResetVersion uint64 `protobuf:"varint,15,opt,name=reset_version,json=resetVersion,proto3" json:"reset_version,omitempty"`
 	// The updates that resets have dropped from the candidate since the group's last rollback.
@@ -131,7 +131,7 @@ type State struct {
 	Metrics          *metric.State `protobuf:"bytes,123,opt,name=metrics,proto3" json:"metrics,omitempty"`
 	// Absent in a private task.
 	Contributors *Contributors `protobuf:"bytes,140,opt,name=contributors,proto3" json:"contributors,omitempty"`
-	// The last groups that were folded into this one, also through others, while their head was another group's entry.
+	// The latest records of this group, and of those that were folded into it, also through others.
 	FoldedChildren []*FoldedChild `protobuf:"bytes,260,rep,name=folded_children,json=foldedChildren,proto3" json:"folded_children,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -223,11 +223,11 @@ func (x *State) GetPaused() bool {
 	return false
 }
 
-func (x *State) GetKeepsInheritedHead() bool {
+func (x *State) GetPausedEntry() *EntryID {
 	if x != nil {
-		return x.KeepsInheritedHead
+		return x.PausedEntry
 	}
-	return false
+	return nil
 }
 
 func (x *State) GetResetVersion() uint64 {
@@ -391,7 +391,67 @@ func (x *State) GetFoldedChildren() []*FoldedChild {
 	return nil
 }
 
-// FoldedChild is a group that has ended, and the ID of its last head.
+type EntryID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Index         uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryID) Reset() {
+	*x = EntryID{}
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryID) ProtoMessage() {}
+
+func (x *EntryID) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
+func (*EntryID) Descriptor() ([]byte, []int) {
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EntryID) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *EntryID) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *EntryID) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// FoldedChild is a group, and the ID of the other group's entry from which its models descend. It takes effect once the group has ended.
 type FoldedChild struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -404,7 +464,7 @@ type FoldedChild struct {
 
 func (x *FoldedChild) Reset() {
 	*x = FoldedChild{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +476,7 @@ func (x *FoldedChild) String() string {
 func (*FoldedChild) ProtoMessage() {}
 
 func (x *FoldedChild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[1]
+	mi := &file_internal_learn_check_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +489,7 @@ func (x *FoldedChild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldedChild.ProtoReflect.Descriptor instead.
 func (*FoldedChild) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FoldedChild) GetGroup() uint64 {
@@ -482,7 +542,7 @@ type Contributors struct {
 
 func (x *Contributors) Reset() {
 	*x = Contributors{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +554,7 @@ func (x *Contributors) String() string {
 func (*Contributors) ProtoMessage() {}
 
 func (x *Contributors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[2]
+	mi := &file_internal_learn_check_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +567,7 @@ func (x *Contributors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contributors.ProtoReflect.Descriptor instead.
 func (*Contributors) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Contributors) GetClients() []uint32 {
@@ -589,7 +649,7 @@ type TrackedClient struct {
 
 func (x *TrackedClient) Reset() {
 	*x = TrackedClient{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +661,7 @@ func (x *TrackedClient) String() string {
 func (*TrackedClient) ProtoMessage() {}
 
 func (x *TrackedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[3]
+	mi := &file_internal_learn_check_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +674,7 @@ func (x *TrackedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackedClient.ProtoReflect.Descriptor instead.
 func (*TrackedClient) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TrackedClient) GetClient() uint64 {
@@ -664,7 +724,7 @@ type Reporter struct {
 
 func (x *Reporter) Reset() {
 	*x = Reporter{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +736,7 @@ func (x *Reporter) String() string {
 func (*Reporter) ProtoMessage() {}
 
 func (x *Reporter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[4]
+	mi := &file_internal_learn_check_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +749,7 @@ func (x *Reporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
 func (*Reporter) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reporter) GetClient() uint64 {
@@ -733,7 +793,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +805,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[5]
+	mi := &file_internal_learn_check_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +818,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lag) GetFirstVersion() uint64 {
@@ -822,7 +882,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +894,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[6]
+	mi := &file_internal_learn_check_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +907,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Trial) GetVersion() uint64 {
@@ -912,7 +972,7 @@ type Gain struct {
 
 func (x *Gain) Reset() {
 	*x = Gain{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +984,7 @@ func (x *Gain) String() string {
 func (*Gain) ProtoMessage() {}
 
 func (x *Gain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[7]
+	mi := &file_internal_learn_check_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +997,7 @@ func (x *Gain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gain.ProtoReflect.Descriptor instead.
 func (*Gain) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gain) GetRunnerUp() uint64 {
@@ -1003,7 +1063,7 @@ type PendingGain struct {
 
 func (x *PendingGain) Reset() {
 	*x = PendingGain{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1075,7 @@ func (x *PendingGain) String() string {
 func (*PendingGain) ProtoMessage() {}
 
 func (x *PendingGain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[8]
+	mi := &file_internal_learn_check_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1088,7 @@ func (x *PendingGain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingGain.ProtoReflect.Descriptor instead.
 func (*PendingGain) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PendingGain) GetMeanGain() float64 {
@@ -1086,7 +1146,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[9]
+	mi := &file_internal_learn_check_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1158,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[9]
+	mi := &file_internal_learn_check_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1171,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Vote) GetClient() uint64 {
@@ -1189,7 +1249,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_learn_check_state_proto_msgTypes[10]
+	mi := &file_internal_learn_check_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1261,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_check_state_proto_msgTypes[10]
+	mi := &file_internal_learn_check_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1274,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetVerdict() Result_Verdict {
@@ -1292,7 +1352,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\x91\f\n" +
+	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\x9f\f\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1304,8 +1364,8 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"held_count\x18\x06 \x01(\rR\theldCount\x12\x1f\n" +
 	"\vreset_count\x18\a \x01(\rR\n" +
 	"resetCount\x12\x16\n" +
-	"\x06paused\x18\b \x01(\bR\x06paused\x121\n" +
-	"\x14keeps_inherited_head\x18\x85\x02 \x01(\bR\x12keepsInheritedHead\x12#\n" +
+	"\x06paused\x18\b \x01(\bR\x06paused\x127\n" +
+	"\fpaused_entry\x18\x86\x02 \x01(\v2\x13.acfl.check.EntryIDR\vpausedEntry\x12#\n" +
 	"\rreset_version\x18\x0f \x01(\x04R\fresetVersion\x120\n" +
 	"\x14dropped_update_count\x18( \x01(\x04R\x12droppedUpdateCount\x12)\n" +
 	"\x10budgeted_version\x18) \x01(\x04R\x0fbudgetedVersion\x12'\n" +
@@ -1332,7 +1392,11 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\fcontributors\x18\x8c\x01 \x01(\v2\x18.acfl.check.ContributorsR\fcontributors\x12A\n" +
 	"\x0ffolded_children\x18\x84\x02 \x03(\v2\x17.acfl.check.FoldedChildR\x0efoldedChildrenB\x0e\n" +
 	"\f_reported_atB\x13\n" +
-	"\x11_unreported_sinceJ\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100J\x04\bz\x10{\"\x8a\x01\n" +
+	"\x11_unreported_sinceJ\x06\b\x85\x02\x10\x86\x02J\x04\b\f\x10\rJ\x04\b\x1e\x10%J\x04\b*\x10+J\x04\b,\x100J\x04\bz\x10{\"O\n" +
+	"\aEntryID\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"\x8a\x01\n" +
 	"\vFoldedChild\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1f\n" +
 	"\ventry_group\x18\x02 \x01(\x04R\n" +
@@ -1436,45 +1500,47 @@ func file_internal_learn_check_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_learn_check_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_learn_check_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_learn_check_state_proto_goTypes = []any{
 	(Result_Verdict)(0),        // 0: acfl.check.Result.Verdict
 	(*State)(nil),              // 1: acfl.check.State
-	(*FoldedChild)(nil),        // 2: acfl.check.FoldedChild
-	(*Contributors)(nil),       // 3: acfl.check.Contributors
-	(*TrackedClient)(nil),      // 4: acfl.check.TrackedClient
-	(*Reporter)(nil),           // 5: acfl.check.Reporter
-	(*Lag)(nil),                // 6: acfl.check.Lag
-	(*Trial)(nil),              // 7: acfl.check.Trial
-	(*Gain)(nil),               // 8: acfl.check.Gain
-	(*PendingGain)(nil),        // 9: acfl.check.PendingGain
-	(*Vote)(nil),               // 10: acfl.check.Vote
-	(*Result)(nil),             // 11: acfl.check.Result
-	(*optimizer.Snapshot)(nil), // 12: acfl.optimizer.Snapshot
-	(*pacing.Progress)(nil),    // 13: acfl.pacing.Progress
-	(*metric.State)(nil),       // 14: acfl.metric.State
+	(*EntryID)(nil),            // 2: acfl.check.EntryID
+	(*FoldedChild)(nil),        // 3: acfl.check.FoldedChild
+	(*Contributors)(nil),       // 4: acfl.check.Contributors
+	(*TrackedClient)(nil),      // 5: acfl.check.TrackedClient
+	(*Reporter)(nil),           // 6: acfl.check.Reporter
+	(*Lag)(nil),                // 7: acfl.check.Lag
+	(*Trial)(nil),              // 8: acfl.check.Trial
+	(*Gain)(nil),               // 9: acfl.check.Gain
+	(*PendingGain)(nil),        // 10: acfl.check.PendingGain
+	(*Vote)(nil),               // 11: acfl.check.Vote
+	(*Result)(nil),             // 12: acfl.check.Result
+	(*optimizer.Snapshot)(nil), // 13: acfl.optimizer.Snapshot
+	(*pacing.Progress)(nil),    // 14: acfl.pacing.Progress
+	(*metric.State)(nil),       // 15: acfl.metric.State
 }
 var file_internal_learn_check_state_proto_depIdxs = []int32{
-	6,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
-	12, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
-	7,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
-	11, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
-	5,  // 4: acfl.check.State.reporters:type_name -> acfl.check.Reporter
-	8,  // 5: acfl.check.State.gain:type_name -> acfl.check.Gain
-	4,  // 6: acfl.check.State.tracked_clients:type_name -> acfl.check.TrackedClient
-	13, // 7: acfl.check.State.progress:type_name -> acfl.pacing.Progress
-	14, // 8: acfl.check.State.metrics:type_name -> acfl.metric.State
-	3,  // 9: acfl.check.State.contributors:type_name -> acfl.check.Contributors
-	2,  // 10: acfl.check.State.folded_children:type_name -> acfl.check.FoldedChild
-	10, // 11: acfl.check.Trial.votes:type_name -> acfl.check.Vote
-	10, // 12: acfl.check.Gain.votes:type_name -> acfl.check.Vote
-	9,  // 13: acfl.check.Gain.pending:type_name -> acfl.check.PendingGain
-	0,  // 14: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 0: acfl.check.State.lag:type_name -> acfl.check.Lag
+	13, // 1: acfl.check.State.lagging_snapshots:type_name -> acfl.optimizer.Snapshot
+	8,  // 2: acfl.check.State.trial:type_name -> acfl.check.Trial
+	12, // 3: acfl.check.State.last_result:type_name -> acfl.check.Result
+	2,  // 4: acfl.check.State.paused_entry:type_name -> acfl.check.EntryID
+	6,  // 5: acfl.check.State.reporters:type_name -> acfl.check.Reporter
+	9,  // 6: acfl.check.State.gain:type_name -> acfl.check.Gain
+	5,  // 7: acfl.check.State.tracked_clients:type_name -> acfl.check.TrackedClient
+	14, // 8: acfl.check.State.progress:type_name -> acfl.pacing.Progress
+	15, // 9: acfl.check.State.metrics:type_name -> acfl.metric.State
+	4,  // 10: acfl.check.State.contributors:type_name -> acfl.check.Contributors
+	3,  // 11: acfl.check.State.folded_children:type_name -> acfl.check.FoldedChild
+	11, // 12: acfl.check.Trial.votes:type_name -> acfl.check.Vote
+	11, // 13: acfl.check.Gain.votes:type_name -> acfl.check.Vote
+	10, // 14: acfl.check.Gain.pending:type_name -> acfl.check.PendingGain
+	0,  // 15: acfl.check.Result.verdict:type_name -> acfl.check.Result.Verdict
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_check_state_proto_init() }
@@ -1483,14 +1549,14 @@ func file_internal_learn_check_state_proto_init() {
 		return
 	}
 	file_internal_learn_check_state_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_learn_check_state_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_learn_check_state_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_check_state_proto_rawDesc), len(file_internal_learn_check_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,11 +20,8 @@ func (e *Editor) controlReleases(ctx context.Context, operation api.Operation) (
 		group := e.state.Groups[id].clone()
 		if operation.Type != api.EventApprove {
 			// After a resumption the next trial decides, since the passed model may be outdated by then.
-			if operation.Type == api.EventResume {
-				group.Check.Paused, group.Check.KeepsInheritedHead = false, false
+			if group.Check.Paused = operation.Type == api.EventPause; !group.Check.Paused {
 				delete(group.Vectors, passedModel)
-			} else if !group.Check.Paused {
-				group.Check.Paused, group.Check.KeepsInheritedHead = true, !e.state.hasLaterEntry(group.Head.ID)
 			}
 		} else if isApproved, err := e.approveModel(ctx, id, group, operation.IsForced || !e.state.isChecked(group)); err != nil {
 			return nil, err

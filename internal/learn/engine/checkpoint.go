@@ -60,8 +60,12 @@ func SaveSeed(seed *grouping.Seed) SavedSeed {
 	return SavedSeed{ID: seed.ID, State: seed.MarshalState(), Centroid: Values(seed.Centroid)}
 }
 
-// saveFoldedSeed returns the form of seed that a Fold stores.
-func saveFoldedSeed(seed *grouping.Seed) SavedSeed { return SaveSeed(seed.StripClients()) }
+// saveFoldedSeed returns the form of seed that a Fold stores. record is nil for the successor.
+func saveFoldedSeed(seed *grouping.Seed, record *grouping.FoldRecord) SavedSeed {
+	stripped := seed.StripClients()
+	stripped.GetState().Fold = record
+	return SaveSeed(stripped)
+}
 
 // LoadSeed is the inverse of SaveSeed.
 func (s SavedSeed) LoadSeed(ctx context.Context) (*grouping.Seed, error) {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/acfl/acfl/internal/learn/grouping"
@@ -44,6 +45,9 @@ func (p publisher) publishModel(ctx context.Context, group *Group, model Vector,
 	entry := &registry.Entry{ID: p.id, Model: model, Coverage: coverage, Mass: p.seed.GetReleasedMass(), IsChecked: isChecked}
 	group.setHead(entry, p.id.Version, p.taskTime)
 	group.addFormerEntries(former)
+	if former.ID.Group != p.id.Group && !former.ID.IsInitial() {
+		group.addFoldedChildren(newFoldedChild(p.id.Group, former.ID))
+	}
 	if contributors := group.Check.Contributors; contributors != nil {
 		contributors.HeadVersion = contributionVersion
 	}
@@ -100,16 +104,6 @@ func (g *Group) ListEntries() []*registry.Entry {
 	return append([]*registry.Entry{g.Head}, g.FormerEntries...)
 }
 
-// hasLaterEntry reports whether the registry has a later entry of the group that published id.
-func (s *State) hasLaterEntry(id registry.ID) bool {
-	for _, group := range s.Groups {
-		if slices.ContainsFunc(group.ListEntries(), func(entry *registry.Entry) bool { return id.Precedes(entry.ID) }) {
-			return true
-		}
-	}
-	return false
-}
-
 func (s *State) loadRegistry(ctx context.Context) (registry.Registry, error) {
 	var entries []*registry.Entry
 	for _, seed := range s.Pool.ListGroups() {
@@ -147,7 +141,11 @@ func (e *Epoch) dropObsoleteEntries(ctx context.Context, group *Group) {
 		heads = append(heads, other.Head.ID)
 	}
 	excess := current.ListExcess(heads, e.MaxFormerEntryCount)
+	pausedEntries := slices.Collect(maps.Values(e.getPausedEntries()))
 	group.FormerEntries = slices.DeleteFunc(group.FormerEntries, func(entry *registry.Entry) bool {
+		if slices.Contains(pausedEntries, entry.ID) {
+			return false
+		}
 		// A private task always offers the head.
 		return e.previous.Privacy != nil && entry.Coverage.Region == nil || current.IsObsolete(entry.ID) || slices.Contains(excess, entry.ID)
 	})

@@ -32,9 +32,10 @@ type Epoch struct {
 	isReleasePlanned, isDecisionPlanned map[uint64]bool
 
 	// These are computed on first use.
-	getHierarchy    func() *grouping.Hierarchy
-	getTaskStepSize func() float64
-	registry        atomic.Pointer[registry.Registry]
+	getHierarchy     func() *grouping.Hierarchy
+	getTaskStepSize  func() float64
+	getPausedEntries func() map[uint64]registry.ID
+	registry         atomic.Pointer[registry.Registry]
 }
 
 // PlanEpoch plans the version after s. It reads no model. Each update's Group must be live.
@@ -44,8 +45,9 @@ func (s *State) PlanEpoch(updates []grouping.Update, reports []check.Report, tas
 		plan:                s.Pool.BeginClientCounts(updates, s.ClientCount, s.getSupportFactor).PlanEpoch(updates, taskTime),
 		MaxFormerEntryCount: s.Pool.GetConfig().MaxGroups,
 		traffic:             s.measureTraffic(), reports: map[uint64][]check.Report{},
-		getHierarchy:    sync.OnceValue(func() *grouping.Hierarchy { return s.Pool.NewHierarchy(s.ClientCount) }),
-		getTaskStepSize: sync.OnceValue(s.computeTaskStepSize),
+		getHierarchy:     sync.OnceValue(func() *grouping.Hierarchy { return s.Pool.NewHierarchy(s.ClientCount) }),
+		getTaskStepSize:  sync.OnceValue(s.computeTaskStepSize),
+		getPausedEntries: sync.OnceValue(s.listPausedEntries),
 	}
 	for _, report := range reports {
 		epoch.reports[report.Group] = append(epoch.reports[report.Group], report)

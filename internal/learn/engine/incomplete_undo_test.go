@@ -29,7 +29,7 @@ func TestRollbackDoesNotDuplicateSeparatedDialect(t *testing.T) {
 	c, _, mergeVersion := newMergedDialect(t)
 	require.True(t, c.splitDialect().RestoredGroup == 2, "the split does not undo the merge")
 	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: mergeVersion})
-	require.True(xfail.Mark(t), len(c.Groups) == 2, "two communities have %d groups", len(c.Groups))
+	require.True(t, len(c.Groups) == 2, "two communities have %d groups", len(c.Groups))
 }
 
 func TestSecondUndoingOfMergeReturnsDialectModel(t *testing.T) {
@@ -38,14 +38,14 @@ func TestSecondUndoingOfMergeReturnsDialectModel(t *testing.T) {
 	require.True(t, c.Groups[child].Head.ID == dialectHead, "the first split does not return the dialect's model")
 	c.applyOperation(api.Operation{Type: api.EventMerge, Group: child, Successor: 1})
 	child = c.splitDialect().Child
-	require.True(xfail.Mark(t), c.Groups[child].Head.ID == dialectHead, "the second split starts from %v", c.Groups[child].Head.ID)
+	require.True(t, c.Groups[child].Head.ID == dialectHead, "the second split starts from %v", c.Groups[child].Head.ID)
 }
 
 func TestSplitOfSuccessorSideUndoesMerge(t *testing.T) {
 	c, dialectHead, _ := newMergedDialect(t)
 	c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, dialectCentroid, languageCentroid)
 	head := c.Groups[c.Pool.Compete(dialectCentroid).Group].Head.ID
-	require.True(xfail.Mark(t), head == dialectHead, "the dialect's group has the head %v, expected %v", head, dialectHead)
+	require.True(t, head == dialectHead, "the dialect's group has the head %v, expected %v", head, dialectHead)
 }
 
 func TestRollbackWithdrawsReleaseOfChildThatWasMergedBack(t *testing.T) {
@@ -55,7 +55,7 @@ func TestRollbackWithdrawsReleaseOfChildThatWasMergedBack(t *testing.T) {
 	released := c.Groups[child].Head.ID
 	c.applyOperation(api.Operation{Type: api.EventMerge, Group: child, Successor: 1})
 	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: target.Version})
-	require.True(xfail.Mark(t), c.isWithdrawn(released), "the child's release from the withdrawn model stays deployed")
+	require.True(t, c.isWithdrawn(released), "the child's release from the withdrawn model stays deployed")
 }
 
 func TestRollbackPinsNoRedundantSeed(t *testing.T) {
@@ -67,5 +67,11 @@ func TestRollbackPinsNoRedundantSeed(t *testing.T) {
 	c.State = editor.GetState()
 	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: c.Version})
 	isPinned := slices.ContainsFunc(c.Pool.ListGroups(), func(seed *grouping.Seed) bool { return seed.Pinned })
-	require.True(xfail.Mark(t), !isPinned, "a seed that the reviewer found redundant returns pinned")
+	require.True(t, !isPinned, "a seed that the reviewer found redundant returns pinned")
+}
+
+func TestGroupThatARollbackReturnsCanBeRolledBack(t *testing.T) {
+	c, _, mergeVersion := newMergedDialect(t)
+	returned := c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: mergeVersion})[1].Child
+	require.True(xfail.Mark(t), len(c.Groups[returned].Checkpoints) > 0, "the returned group has no checkpoint")
 }

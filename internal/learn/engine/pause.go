@@ -1,6 +1,65 @@
 package engine
 
-import "github.com/acfl/acfl/internal/learn/grouping"
+import (
+	"github.com/acfl/acfl/internal/learn/check"
+	"github.com/acfl/acfl/internal/learn/grouping"
+	"github.com/acfl/acfl/internal/learn/registry"
+)
+
+// A client without the device rule gets the latest entry of the group that published its head.
+//
+// Invariant: during its own group's pause, it keeps the entry that it was offered when that began. Every step and
+// every edit stores that entry, so it does not matter whether an operator, a split or another task caused the pause.
+
+// listPausedEntries returns that entry for each paused group with an inherited head.
+// It is the publisher's latest if none is stored yet, or if the stored one has been withdrawn or lost.
+func (s *State) listPausedEntries() map[uint64]registry.ID {
+	pausedEntries := map[uint64]registry.ID{}
+	for id, group := range s.Groups {
+		if head := group.Head.ID; group.Check.Paused && head.Group != id && !head.IsInitial() {
+			pausedEntries[id] = head
+		}
+	}
+	if len(pausedEntries) == 0 {
+		return nil
+	}
+	isStored, latest := map[registry.ID]bool{}, map[uint64]registry.ID{}
+	for _, group := range s.Groups {
+		for _, entry := range group.ListEntries() {
+			if isStored[entry.ID] = true; entry.ID.Compare(latest[entry.ID.Group]) > 0 {
+				latest[entry.ID.Group] = entry.ID
+			}
+		}
+	}
+	for id, head := range pausedEntries {
+		if pausedEntries[id] = s.Groups[id].getPausedEntry(); pausedEntries[id].Group != head.Group || !isStored[pausedEntries[id]] {
+			pausedEntries[id] = latest[head.Group]
+		}
+	}
+	return pausedEntries
+}
+
+func (g *Group) getPausedEntry() registry.ID {
+	stored := g.Check.PausedEntry
+	return registry.ID{Group: stored.GetGroup(), Version: stored.GetVersion(), Index: stored.GetIndex()}
+}
+
+// setPausedEntry stores none for the zero ID.
+func (g *Group) setPausedEntry(id registry.ID) {
+	if g.Check.PausedEntry = nil; !id.IsInitial() {
+		g.Check.PausedEntry = &check.EntryID{Group: id.Group, Version: id.Version, Index: id.Index}
+	}
+}
+
+func (e *Editor) storePausedEntries() {
+	pausedEntries := e.state.listPausedEntries()
+	for id, group := range e.state.Groups {
+		if group.getPausedEntry() != pausedEntries[id] {
+			e.state.Groups[id] = group.clone()
+			e.state.Groups[id].setPausedEntry(pausedEntries[id])
+		}
+	}
+}
 
 // losesTrainedModel reports whether a client that moves between two live groups exchanges an unchecked head, which it is
 // not offered unless it decides, for one that holds less training and that a pause keeps from improving.

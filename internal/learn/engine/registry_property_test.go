@@ -28,6 +28,10 @@ type registryHistory struct {
 	// entries has a deep copy of every entry so far, from its first appearance.
 	entries   map[registry.ID]*registry.Entry
 	withdrawn map[registry.ID]bool
+	// origins has the entry of another group that preceded each group's first own one.
+	origins map[uint64][]registry.ID
+	// separatedChildren has the child of the split that has undone the fold of each group.
+	separatedChildren map[uint64]uint64
 	// voteDifferences has, by group and trial, each vote's loss at each point minus that of its offer.
 	voteDifferences map[[2]uint64][][]float32
 	// eventCounts shows that the histories reach each case of the properties.
@@ -56,7 +60,7 @@ func TestRandomHistoriesKeepTheInvariantsOfTheRegistry(t *testing.T) {
 		})
 	}
 	t.Log(eventCounts)
-	for _, name := range []string{"superseded", "trial with another offer", "child of another entry", "restored group", "shared withdrawal", "barred offer"} {
+	for _, name := range []string{"superseded", "trial with another offer", "child of another entry", "restored group", "shared withdrawal", "barred offer", "paused follower"} {
 		require.True(t, eventCounts[name] > 0, "no history has the case %q", name)
 	}
 }
@@ -65,6 +69,7 @@ func newRegistryHistory(t *testing.T, randomSeed uint64, eventCounts map[string]
 	h := &registryHistory{
 		routedTraining: newRoutedTraining(t, []float32{10, 0}, []float32{10, 2}, []float32{0, 10}, []float32{-10, 0}),
 		entries:        map[registry.ID]*registry.Entry{}, withdrawn: map[registry.ID]bool{},
+		origins: map[uint64][]registry.ID{}, separatedChildren: map[uint64]uint64{},
 		voteDifferences: map[[2]uint64][][]float32{}, eventCounts: eventCounts,
 	}
 	h.random = rand.New(rand.NewPCG(randomSeed, 1))
@@ -113,9 +118,36 @@ func (h *registryHistory) runRandomEpoch() {
 	before := h.State
 	h.TaskTime += drawChoice[float64](h.random, 300, 300, 4000, 4000, 10*secondsPerDay)
 	h.runEpoch(updates, reports...)
+	h.recordOrigins(before)
+	h.checkPausedOffers(before, 0)
 	h.checkEntriesAreImmutable()
 	h.checkStepRemovesOnlySupersededEntries(before)
 	h.checkEvidence(before)
+}
+
+// recordOrigins records the inherited heads that groups have replaced by their own, or with which they have ended, since before.
+func (h *registryHistory) recordOrigins(before *State) {
+	for id, former := range before.Groups {
+		if group := h.Groups[id]; former.Head.ID.Group != id && (group == nil || group.Head.ID.Group == id) {
+			h.origins[id] = append(h.origins[id], former.Head.ID)
+		}
+	}
+}
+
+// checkPausedOffers verifies that no paused group but approvedID has changed the model of a client without the device rule.
+func (h *registryHistory) checkPausedOffers(before *State, approvedID uint64) {
+	getModel := func(state *State, id uint64) Vector {
+		return require.Value(state.NewRouter(h.t.Context())).SelectModel(id, registry.Client{}).Offer.Model
+	}
+	for id, former := range before.Groups {
+		if group := h.Groups[id]; group != nil && group.Check.Paused && id != approvedID {
+			require.True(h.t, reflect.DeepEqual(getModel(before, id), getModel(h.State, id)),
+				"the offer of the paused group %d has changed at version %d", id, h.Version)
+			if former.Head.ID.Precedes(group.getPausedEntry()) {
+				h.eventCounts["paused follower"]++
+			}
+		}
+	}
 }
 
 func (h *registryHistory) recordVote(report check.Report) {
@@ -222,15 +254,19 @@ func (h *registryHistory) applyRandomEdit() {
 		return
 	}
 	require.NoError(h.t, err)
-	loaded := require.Value(before.loadRegistry(h.t.Context()))
-	expectedHead := before.selectOffer(loaded, before.Groups[operation.Group].Head, registry.Client{Signature: childCentroid, Decides: true}).ID
-	h.State = editor.GetState()
+	if h.State = editor.GetState(); operation.Type != api.EventRollback {
+		h.recordOrigins(before)
+		h.checkPausedOffers(before, map[api.EventType]uint64{api.EventApprove: operation.Group}[operation.Type])
+	}
 	switch operation.Type {
 	case api.EventSplit:
+		h.separatedChildren[events[0].RestoredGroup] = events[0].Child
+		loaded, childCentroid := require.Value(before.loadRegistry(h.t.Context())), h.Pool.GetSeed(events[0].Child).GetCentroid()
+		expectedHead := before.selectOffer(loaded, before.Groups[operation.Group].Head, registry.Client{Signature: childCentroid, Decides: true}).ID
 		actual := h.Groups[events[0].Child].Head.ID
 		for _, checkpoint := range before.Groups[operation.Group].Checkpoints {
-			// The child of a split that undoes a fold can get the folded group's own head back.
-			if fold := checkpoint.Fold; fold != nil && fold.Seed.ID == events[0].RestoredGroup && actual.Group == fold.Seed.ID {
+			// The child of a split that undoes a fold can get the folded group's head back.
+			if fold := checkpoint.Fold; fold != nil && fold.Seed.ID == events[0].RestoredGroup && actual == fold.Entry.ID {
 				expectedHead = fold.Entry.ID
 			}
 		}
@@ -253,8 +289,13 @@ func (h *registryHistory) checkRollback(before *State, operation api.Operation, 
 	checkpoints := before.Groups[operation.Group].Checkpoints
 	checkpoints = checkpoints[slices.IndexFunc(checkpoints, func(checkpoint *Checkpoint) bool { return checkpoint.Version == operation.Version }):]
 	restored := checkpoints[0].Entry.ID
+	var isWithdrawn func(id registry.ID) bool
+	isWithdrawn = func(id registry.ID) bool {
+		return id.Group == operation.Group && (restored.Group != id.Group || restored.Precedes(id)) ||
+			before.Groups[id.Group] == nil && slices.ContainsFunc(h.origins[id.Group], isWithdrawn)
+	}
 	for id := range h.entries {
-		h.withdrawn[id] = h.withdrawn[id] || id.Group == operation.Group && (restored.Group != id.Group || restored.Precedes(id))
+		h.withdrawn[id] = h.withdrawn[id] || isWithdrawn(id)
 	}
 	expectHead := func(group uint64, expected registry.ID) {
 		if h.withdrawn[expected] {
@@ -274,6 +315,10 @@ func (h *registryHistory) checkRollback(before *State, operation api.Operation, 
 	for _, checkpoint := range checkpoints {
 		if fold := checkpoint.Fold; fold != nil {
 			index := slices.IndexFunc(events, func(event Event) bool { return event.RestoredGroup == fold.Seed.ID })
+			if index < 0 && h.separatedChildren[fold.Seed.ID] != 0 {
+				h.eventCounts["separated group"]++
+				continue
+			}
 			require.True(h.t, index >= 0, "the rollback %+v does not restore group %d", operation, fold.Seed.ID)
 			expectHead(events[index].Child, fold.Entry.ID)
 			h.eventCounts["restored group"]++
@@ -326,13 +371,13 @@ func (h *registryHistory) checkOfferIsPure(id uint64, client registry.Client, ex
 	state := NewState(h.Pool.GetConfig(), h.Layout, h.InitialModel, 0)
 	for _, group := range state.Groups {
 		group.Head, group.Check.Paused = h.Groups[id].Head, h.Groups[id].Check.Paused
-		group.Check.KeepsInheritedHead = h.Groups[id].Check.KeepsInheritedHead
 	}
 	state.Groups[2].FormerEntries = slices.Collect(maps.Values(indexEntries(h.State)))
 	router := require.Value(state.NewRouter(h.t.Context()))
 	router.foldedEntries[1] = h.listFoldedEntries()[id]
+	router.pausedEntries = map[uint64]registry.ID{1: h.listPausedEntries()[id]}
 	actual := router.SelectModel(1, client)
 	// The ID of a paused group's inherited head names that group.
-	require.True(h.t, actual.Offer.ID == expected.Offer.ID || actual.OffersHead() && expected.OffersHead(),
+	require.True(h.t, actual.Offer.ID == expected.Offer.ID || h.entries[expected.Offer.ID] == nil && reflect.DeepEqual(actual.Offer.Model, expected.Offer.Model),
 		"the same registry and head give the offers %v and %v", expected.Offer.ID, actual.Offer.ID)
 }

@@ -68,6 +68,7 @@ func (e *Epoch) MayWriteModel(id uint64) bool {
 // beginStep returns a mutable copy of the group id.
 func (e *Epoch) beginStep(id uint64) *Group {
 	group := e.previous.Groups[id].clone()
+	group.setPausedEntry(e.getPausedEntries()[id])
 	if e.isReleasePlanned[id] {
 		group.Check.BudgetedVersion = e.version
 	}

@@ -23,6 +23,7 @@ func (s *State) Renumber(newIDs map[uint64]uint64, version uint64, taskTime floa
 	next.Pool = grouping.NewPool(s.Pool.GetConfig(), seeds)
 	var entries []**registry.Entry
 	var savedSeeds []*SavedSeed
+	pausedEntries := map[*Group]**registry.Entry{}
 	for id, former := range s.Groups {
 		group := former.clone()
 		next.Groups[cmp.Or(newIDs[id], id)], group.Withdrawals = group, nil
@@ -33,7 +34,8 @@ func (s *State) Renumber(newIDs map[uint64]uint64, version uint64, taskTime floa
 		if gain := group.Check.Gain; gain != nil {
 			gain.RunnerUp = cmp.Or(newIDs[gain.RunnerUp], gain.RunnerUp)
 		}
-		entries = append(entries, &group.Head)
+		pausedEntries[group] = new(&registry.Entry{ID: group.getPausedEntry()})
+		entries = append(entries, &group.Head, pausedEntries[group])
 		for index := range group.FormerEntries {
 			entries = append(entries, &group.FormerEntries[index])
 		}
@@ -53,6 +55,9 @@ func (s *State) Renumber(newIDs map[uint64]uint64, version uint64, taskTime floa
 		}
 	}
 	renumberEntries(entries, newIDs, version)
+	for group, entry := range pausedEntries {
+		group.setPausedEntry((*entry).ID)
+	}
 	for _, saved := range savedSeeds {
 		seed, err := grouping.UnmarshalSeed(saved.ID, saved.State, nil)
 		if err != nil {

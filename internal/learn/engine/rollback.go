@@ -15,7 +15,8 @@ import (
 const maxWithdrawalCount = 64
 
 // rollBackGroup points the group id to the entry of its checkpoint of version, and withdraws the entries that it has published since.
-// Each group that was folded into it since then returns with its own entry, under a new ID, and pinned so that the reviewer does not merge it again.
+// Each group that was folded into it since then, and that no split has returned, returns with its own entry, under a new ID.
+// Unless it was redundant, it is pinned so that the reviewer does not merge it again.
 func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event, error) {
 	checkpoints := e.state.Groups[id].Checkpoints
 	index := slices.IndexFunc(checkpoints, func(checkpoint *Checkpoint) bool { return checkpoint.Version == version })
@@ -76,25 +77,25 @@ func (e *Editor) restoreFoldedGroups(ctx context.Context, id uint64, checkpoints
 		if err != nil {
 			return nil, fmt.Errorf("undo the fold of group %d: %w", checkpoint.Fold.Seed.ID, err)
 		}
-		if successor != nil {
-			if !isReverted {
-				isReverted = true
-				e.replacePool(e.state.Pool.RevertTransition(successor, folded).RevertSuccessor(successor, folded))
-			}
-			e.replacePool(e.state.Pool.RevertLocales(successor, folded))
+		if successor != nil && !isReverted {
+			isReverted = true
+			e.replacePool(e.state.Pool.RevertTransition(successor, folded).RevertSuccessor(successor, folded))
+		}
+		if e.state.isSeparated(checkpoint.Fold, folded) {
+			continue
 		}
 		savedID, head, version := folded.ID, checkpoint.Fold.Entry, e.state.Version
 		if e.state.isWithdrawn(head.ID) {
-			head = e.state.Groups[id].Head // The folded group was a child of this one, and had released nothing.
+			head = e.state.Groups[id].Head // The folded group descends from a withdrawn entry.
 		}
-		e.replacePool(e.state.Pool.RestoreGroup(folded, e.state.NextSeedID))
+		e.replacePool(e.state.Pool.RestoreGroup(folded, successor, e.state.NextSeedID))
 		e.state.Groups[folded.ID] = &Group{
 			Head: head, Vectors: newVectors(head.Model), Check: e.state.Groups[id].Check.Restart(version),
 			CreatedVersion: version, ReleasedVersion: version,
 		}
 		events = append(events, Event{
 			Type: api.EventSplit, ByOperator: true, Group: id, Child: folded.ID,
-			Evidence: fmt.Appendf(nil, `{"restored_group":%d}`, savedID), RestoredGroup: savedID,
+			Evidence: fmt.Appendf(nil, `{"restored_group":%d,"pinned":%t}`, savedID, folded.Pinned), RestoredGroup: savedID,
 		})
 	}
 	return events, nil
@@ -128,7 +129,7 @@ func (e *Editor) withdrawEntries(id uint64, restored *registry.Entry) (events []
 			group.Checkpoints[index] = checkpoint.replaceEntries(isWithdrawn, restored)
 		}
 		group.Check.FoldedChildren = slices.DeleteFunc(group.Check.FoldedChildren, func(child *check.FoldedChild) bool {
-			if !isWithdrawnID(getOrigin(child)) {
+			if e.state.Groups[child.Group] != nil || !isWithdrawnID(getOrigin(child)) {
 				return false
 			}
 			group.addWithdrawals(e.newWithdrawal(child.Group, restored))
@@ -147,7 +148,8 @@ func (e *Editor) listWithdrawals(id uint64, restored *registry.Entry) []registry
 	for index := 0; index < len(withdrawals); index++ {
 		for _, seed := range e.state.Pool.ListGroups() {
 			for _, child := range e.state.Groups[seed.ID].Check.FoldedChildren {
-				if added := e.newWithdrawal(child.Group, restored); withdrawals[index].Contains(getOrigin(child)) && !slices.Contains(withdrawals, added) {
+				added, hasEnded := e.newWithdrawal(child.Group, restored), e.state.Groups[child.Group] == nil
+				if hasEnded && withdrawals[index].Contains(getOrigin(child)) && !slices.Contains(withdrawals, added) {
 					withdrawals = append(withdrawals, added)
 				}
 			}

@@ -13,7 +13,7 @@ func TestSplitNamesTheMergeThatItUndoes(t *testing.T) {
 		expectedGroup uint64
 	}{
 		"the merged clients split off":   {[]float32{0.2, 0}, []float32{9.7, 0.3}, 2},
-		"the original clients split off": {[]float32{9.7, 0.3}, []float32{0.2, 0}, 0},
+		"the original clients split off": {[]float32{9.7, 0.3}, []float32{0.2, 0}, 2},
 		"a distant community splits off": {[]float32{5, 0}, []float32{0, -40}, 0},
 	} {
 		c, _ := newMergedTask(t)

@@ -2,12 +2,13 @@ package engine
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // A device of the child stores its fine-tuned model under the child's ID, whichever group the child has joined since.
@@ -82,17 +83,57 @@ func newChildThatFollowedParent(t *testing.T) (c *routedTraining, child uint64) 
 	return c, child
 }
 
-func TestPauseOffersNoEarlierModel(t *testing.T) {
-	c, child := newChildThatFollowedParent(t)
-	offer := c.selectModel(child, registry.Client{}).Offer
-	require.True(t, offer.ID == c.Groups[1].Head.ID, "the pause changes the offer to %v", offer.ID)
+func TestPauseStopsChildThatFollowsItsParent(t *testing.T) {
+	for name, change := range map[string]func(c *routedTraining, child uint64){
+		"unchanged":               func(*routedTraining, uint64) {},
+		"paused by release 0.4.0": func(c *routedTraining, child uint64) { c.Groups[child].Check.PausedEntry = nil },
+		"restored": func(c *routedTraining, _ uint64) {
+			c.releaseModel(1)
+			c.State = require.Value(c.Renumber(nil, c.Version+5, c.TaskTime))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, child := newChildThatFollowedParent(t)
+			expected := identifyValues(c.Groups[1].Head.Model)
+			change(c, child)
+			for range 3 {
+				offer := c.selectModel(child, registry.Client{}).Offer
+				require.True(t, identifyValues(offer.Model) == expected, "the offer of the paused group has changed to %v", offer.ID)
+				require.True(t, !offer.ID.Precedes(c.Groups[1].Head.ID), "a former client of the parent gets its earlier entry")
+				c.releaseModel(1)
+			}
+			c.applyOperation(api.Operation{Type: api.EventResume, Group: child})
+			require.True(t, c.selectModel(child, registry.Client{}).Offer.ID == c.Groups[1].Head.ID, "the resumed child does not follow its parent")
+		})
+	}
 }
 
-func TestPauseStopsChildThatFollowsItsParent(t *testing.T) {
-	c, child := newChildThatFollowedParent(t)
+func TestChildOfAnInheritedPauseKeepsItsModel(t *testing.T) {
+	c := newTrainedGroups(t, []float32{10, 0})
+	c.Groups[1].Check.Paused = true
+	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, []float32{10, 1})[0].Child
+	expected := identifyValues(c.Groups[child].Head.Model)
 	c.releaseModel(1)
-	offer := c.selectModel(child, registry.Client{}).Offer
-	require.True(xfail.Mark(t), offer.ID != c.Groups[1].Head.ID, "the paused group's clients get its parent's new model")
+	require.True(t, identifyValues(c.selectModel(child, registry.Client{}).Offer.Model) == expected, "the child follows its parent's approval")
+}
+
+func TestRollbackAcrossAFoldRestoresBothSizes(t *testing.T) {
+	for _, hasDepartedClients := range []bool{false, true} {
+		c := newTestTask(t, Values{0}, testCentroids...)
+		for id, count := range map[uint64]float64{1: 60, 2: 300, 3: 20} {
+			c.Pool.GetSeed(id).GetState().ClientCount = new(count)
+		}
+		version := c.Version + 1
+		for id := uint64(2); id <= 3; id++ {
+			c.applyReviewerIntent(grouping.Intent{Type: api.EventRetire, Group: id, Successor: 1, HasDepartedClients: hasDepartedClients})
+		}
+		c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: version})
+		for index, expected := range []float64{60, 300, 20} {
+			seed := c.Pool.ListGroups()[index]
+			require.True(t, math.Abs(seed.GetSize()-expected) < 1e-6 && seed.GetState().DepartedClientCount == 0,
+				"with departed clients %t, group %d has the size %v, expected %v", hasDepartedClients, seed.ID, seed.GetSize(), expected)
+		}
+	}
 }
 
 func TestPausedChildKeepsInheritedModelWhileParentReleases(t *testing.T) {

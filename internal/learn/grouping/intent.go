@@ -70,6 +70,22 @@ type Estimate struct {
 	Clients []*ClientShare
 }
 
+// ReverseSplit returns the split with the sides of i exchanged. i must have an Estimate. The boundaries against third groups are left to a refit.
+func (i Intent) ReverseSplit() Intent {
+	i.Estimate, i.ChildEstimate, i.ChildShare = i.ChildEstimate, i.Estimate, 1-i.ChildShare
+	var fits []*Fit
+	for _, fit := range i.Fits {
+		if fit.Boundary.Neighbor == i.Group {
+			discriminant := slices.Clone(fit.Discriminant)
+			tensor.Scale(-1, discriminant)
+			boundary := &Boundary{Neighbor: i.Group, Offset: -fit.Boundary.Offset, LogPrior: -fit.Boundary.LogPrior}
+			fits = append(fits, &Fit{boundary, discriminant, fit.NeighborClientCount, fit.ClientCount})
+		}
+	}
+	i.Fits = fits
+	return i
+}
+
 // Change describes what an applied intent does to the models. The engine carries it out.
 type Change struct {
 	// Type is empty if no group was added, removed, pinned or unpinned. There is then no event.

@@ -97,9 +97,9 @@ func (s *SeedState) stripLocaleClients() {
 	s.Locales = disclosed
 }
 
-// RevertLocales returns the pool in which the live group successor.ID has, of each locale count, the share that
+// revertLocales returns the pool in which the live group successor.ID has, of each locale count, the share that
 // it contributed when it took over folded. The arguments are those of RevertSuccessor.
-func (p *Pool) RevertLocales(successor, folded *Seed) *Pool {
+func (p *Pool) revertLocales(successor, folded *Seed) *Pool {
 	computeShare := func(ownMass, foldedMass float64) float64 { return 1 - foldedMass/max(ownMass+foldedMass, minDivisor) }
 	next := p.GetSeed(successor.ID).Clone()
 	next.state.OtherLocaleMass *= computeShare(successor.state.OtherLocaleMass, folded.state.OtherLocaleMass)

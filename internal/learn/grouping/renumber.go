@@ -22,6 +22,9 @@ func (s *Seed) Renumber(newIDs map[uint64]uint64, elapsedSeconds float64) *Seed 
 	for _, outflow := range state.Outflows {
 		ids = append(ids, &outflow.Group)
 	}
+	if fold := state.Fold; fold != nil {
+		ids = append(ids, &fold.SeparatedChild)
+	}
 	if comparison := state.NeighborComparison; comparison != nil {
 		ids = append(ids, &comparison.Neighbor)
 	}

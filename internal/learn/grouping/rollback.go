@@ -2,6 +2,7 @@ package grouping
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/acfl/acfl/internal/learn/aggregator"
@@ -65,14 +66,24 @@ func (p *Pool) EditSeed(id uint64, edit func(*SeedState)) *Pool {
 	return p.replaceSeeds(0, next)
 }
 
-// RestoreGroup returns the pool with seed, which was folded earlier. It modifies seed, which gets the unused ID id and a pin.
-func (p *Pool) RestoreGroup(seed *Seed, id uint64) *Pool {
+// DescribeFold returns the record of the fold of seed by intent.
+func (s *Seed) DescribeFold(intent Intent) *FoldRecord {
+	isInitial := s.state.CreatedAt == 0 && !s.HasPassedTest()
+	return &FoldRecord{HasDepartedClients: intent.HasDepartedClients, IsRedundant: isInitial && !intent.ByOperator && !intent.HasDepartedClients}
+}
+
+// RestoreGroup returns the pool with seed, which was folded earlier into a live group. successor is that group
+// just before the fold, or nil. It modifies seed, which gets the unused ID id, and a pin unless it was redundant.
+func (p *Pool) RestoreGroup(seed, successor *Seed, id uint64) *Pool {
 	for _, other := range p.seeds {
 		if index := slices.IndexFunc(other.state.Boundaries, func(b *Boundary) bool { return b.MergedNeighbor == seed.ID }); index >= 0 {
 			p = p.EditSeed(other.ID, func(state *SeedState) { state.Boundaries[index].Neighbor = id })
 		}
 	}
-	seed.ID, seed.Pinned, seed.state.InheritedClientCount = id, true, seed.GetSize()
+	if successor != nil {
+		p = p.revertLocales(successor, seed).EditSeed(successor.ID, func(state *SeedState) { p.returnClients(state, successor.state, seed.state) })
+	}
+	seed.ID, seed.Pinned, seed.state.Fold, seed.state.Outflows = id, !seed.state.Fold.GetIsRedundant(), nil, nil
 	// The successor of the seed's fold holds these.
 	seed.state.DiscardedRanges, seed.state.Aggregator = nil, aggregator.NewState()
 	if !p.IsAnchored(seed) { // An anchored seed still needs its former clients for a centroid.
@@ -82,12 +93,25 @@ func (p *Pool) RestoreGroup(seed *Seed, id uint64) *Pool {
 	return p.replaceSeeds(0, seed)
 }
 
-// RevertSuccessor returns the pool in which the live group successor.ID has the centroid and the share
-// of the support that it had before it took over folded. Both seeds are those just before the fold.
+// returnClients moves from live to folded what the fold of that into saved has added to the sizes.
+func (p *Pool) returnClients(live, saved, folded *SeedState) {
+	if !folded.Fold.GetHasDepartedClients() {
+		live.Support *= saved.Support / max(saved.Support+folded.Support, minDivisor)
+		live.scaleClientCount(saved.getSize() / max(saved.getSize()+folded.getSize(), minDivisor))
+		folded.InheritedClientCount = folded.getSize()
+		return
+	}
+	// The clients that have returned since are the successor's own, until their next update.
+	fadedCount := folded.getSize() * math.Exp2(-(live.FadedAt-folded.FadedAt)/p.config.RetireAfterSeconds)
+	absentCount := min(fadedCount, live.DepartedClientCount)
+	live.DepartedClientCount -= absentCount
+	folded.scaleClientCount(absentCount / max(fadedCount, minDivisor))
+}
+
+// RevertSuccessor returns the pool in which the live group successor.ID has the centroid
+// that it had before it took over folded. Both seeds are those just before the fold.
 func (p *Pool) RevertSuccessor(successor, folded *Seed) *Pool {
 	next, saved := p.GetSeed(successor.ID).Clone(), successor.state
-	next.state.Support *= saved.Support / max(saved.Support+folded.state.Support, minDivisor)
-	next.state.scaleClientCount(saved.getSize() / max(saved.getSize()+folded.GetSize(), minDivisor))
 	// An erased or lost centroid is random. The live one keeps the group's clients, unless it would also compete for those of folded.
 	if saved.CentroidMass == 0 && saved.Optimizer.GetReleasedMass() > 0 && !p.IsAnchored(successor) &&
 		estimateSquaredDistance(next, folded) > folded.state.SquaredRadius.GetValue() {

@@ -111,6 +111,12 @@ func (s *Seed) setCentroid(centroid []float32) {
 	s.Centroid = slices.Concat(centroid, s.Centroid[len(centroid):])
 }
 
+// HasPassedTest reports whether the seed has a fitted boundary. An inherited group has passed its test in the predecessor task.
+func (s *Seed) HasPassedTest() bool {
+	isFitted := func(boundary *Boundary) bool { return boundary.Offset != 0 || boundary.LogPrior != 0 }
+	return slices.ContainsFunc(s.state.Boundaries, isFitted) || s.state.Transition != nil
+}
+
 // GetState returns the seed's statistics, which the caller must not modify.
 func (s *Seed) GetState() *SeedState { return s.state }
 

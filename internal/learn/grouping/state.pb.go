@@ -54,6 +54,8 @@ type SeedState struct {
 	DepartedClientCount float64 `protobuf:"fixed64,222,opt,name=departed_client_count,json=departedClientCount,proto3" json:"departed_client_count,omitempty"`
 	// The groups to which most clients have moved from this one, largest first.
 	Outflows []*Outflow `protobuf:"bytes,223,rep,name=outflows,proto3" json:"outflows,omitempty"`
+	// Set only in the copy of a folded seed that a checkpoint holds.
+	Fold *FoldRecord `protobuf:"bytes,224,opt,name=fold,proto3" json:"fold,omitempty"`
 	// The time of the last update.
 	ActiveAt float64 `protobuf:"fixed64,12,opt,name=active_at,json=activeAt,proto3" json:"active_at,omitempty"`
 	// The longest recent interval without an update, in seconds.
@@ -248,6 +250,13 @@ func (x *SeedState) GetOutflows() []*Outflow {
 	return nil
 }
 
+func (x *SeedState) GetFold() *FoldRecord {
+	if x != nil {
+		return x.Fold
+	}
+	return nil
+}
+
 func (x *SeedState) GetActiveAt() float64 {
 	if x != nil {
 		return x.ActiveAt
@@ -381,6 +390,70 @@ func (x *SeedState) GetTraffic() *Traffic {
 	return nil
 }
 
+// FoldRecord has what the undoing of a fold needs beyond the two seeds.
+type FoldRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The successor has counted the clients as departed.
+	HasDepartedClients bool `protobuf:"varint,1,opt,name=has_departed_clients,json=hasDepartedClients,proto3" json:"has_departed_clients,omitempty"`
+	// The reviewer has removed an initial seed that no test had told apart from another group.
+	IsRedundant bool `protobuf:"varint,2,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
+	// The child of the split that has undone the fold, or 0.
+	SeparatedChild uint64 `protobuf:"varint,3,opt,name=separated_child,json=separatedChild,proto3" json:"separated_child,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FoldRecord) Reset() {
+	*x = FoldRecord{}
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoldRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoldRecord) ProtoMessage() {}
+
+func (x *FoldRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoldRecord.ProtoReflect.Descriptor instead.
+func (*FoldRecord) Descriptor() ([]byte, []int) {
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FoldRecord) GetHasDepartedClients() bool {
+	if x != nil {
+		return x.HasDepartedClients
+	}
+	return false
+}
+
+func (x *FoldRecord) GetIsRedundant() bool {
+	if x != nil {
+		return x.IsRedundant
+	}
+	return false
+}
+
+func (x *FoldRecord) GetSeparatedChild() uint64 {
+	if x != nil {
+		return x.SeparatedChild
+	}
+	return 0
+}
+
 // Outflow counts the clients that have moved to group, less those that have come from it. It fades as client_count does.
 type Outflow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -392,7 +465,7 @@ type Outflow struct {
 
 func (x *Outflow) Reset() {
 	*x = Outflow{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +477,7 @@ func (x *Outflow) String() string {
 func (*Outflow) ProtoMessage() {}
 
 func (x *Outflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[1]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +490,7 @@ func (x *Outflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outflow.ProtoReflect.Descriptor instead.
 func (*Outflow) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Outflow) GetGroup() uint64 {
@@ -448,7 +521,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +533,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +546,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Traffic) GetIntervalStartedAt() float64 {
@@ -516,7 +589,7 @@ type Transition struct {
 
 func (x *Transition) Reset() {
 	*x = Transition{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +601,7 @@ func (x *Transition) String() string {
 func (*Transition) ProtoMessage() {}
 
 func (x *Transition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +614,7 @@ func (x *Transition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transition.ProtoReflect.Descriptor instead.
 func (*Transition) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Transition) GetFormerClientCount() uint64 {
@@ -599,7 +672,7 @@ type LocaleCount struct {
 
 func (x *LocaleCount) Reset() {
 	*x = LocaleCount{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +684,7 @@ func (x *LocaleCount) String() string {
 func (*LocaleCount) ProtoMessage() {}
 
 func (x *LocaleCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +697,7 @@ func (x *LocaleCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocaleCount.ProtoReflect.Descriptor instead.
 func (*LocaleCount) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LocaleCount) GetLocale() string {
@@ -672,7 +745,7 @@ type NeighborComparison struct {
 
 func (x *NeighborComparison) Reset() {
 	*x = NeighborComparison{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +757,7 @@ func (x *NeighborComparison) String() string {
 func (*NeighborComparison) ProtoMessage() {}
 
 func (x *NeighborComparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +770,7 @@ func (x *NeighborComparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborComparison.ProtoReflect.Descriptor instead.
 func (*NeighborComparison) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NeighborComparison) GetNeighbor() uint64 {
@@ -758,7 +831,7 @@ type BoundedGain struct {
 
 func (x *BoundedGain) Reset() {
 	*x = BoundedGain{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +843,7 @@ func (x *BoundedGain) String() string {
 func (*BoundedGain) ProtoMessage() {}
 
 func (x *BoundedGain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +856,7 @@ func (x *BoundedGain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoundedGain.ProtoReflect.Descriptor instead.
 func (*BoundedGain) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BoundedGain) GetMeanGain() float64 {
@@ -838,7 +911,7 @@ type SplitResult struct {
 
 func (x *SplitResult) Reset() {
 	*x = SplitResult{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +923,7 @@ func (x *SplitResult) String() string {
 func (*SplitResult) ProtoMessage() {}
 
 func (x *SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +936,7 @@ func (x *SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResult.ProtoReflect.Descriptor instead.
 func (*SplitResult) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SplitResult) GetGroup() uint64 {
@@ -922,7 +995,7 @@ type DiscardedRange struct {
 
 func (x *DiscardedRange) Reset() {
 	*x = DiscardedRange{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1007,7 @@ func (x *DiscardedRange) String() string {
 func (*DiscardedRange) ProtoMessage() {}
 
 func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1020,7 @@ func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedRange.ProtoReflect.Descriptor instead.
 func (*DiscardedRange) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiscardedRange) GetGroup() uint64 {
@@ -991,7 +1064,7 @@ type StatisticsRound struct {
 
 func (x *StatisticsRound) Reset() {
 	*x = StatisticsRound{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1076,7 @@ func (x *StatisticsRound) String() string {
 func (*StatisticsRound) ProtoMessage() {}
 
 func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1089,7 @@ func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsRound.ProtoReflect.Descriptor instead.
 func (*StatisticsRound) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatisticsRound) GetFirstVersion() uint64 {
@@ -1056,7 +1129,7 @@ type Boundary struct {
 
 func (x *Boundary) Reset() {
 	*x = Boundary{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1141,7 @@ func (x *Boundary) String() string {
 func (*Boundary) ProtoMessage() {}
 
 func (x *Boundary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1154,7 @@ func (x *Boundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundary.ProtoReflect.Descriptor instead.
 func (*Boundary) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Boundary) GetNeighbor() uint64 {
@@ -1125,7 +1198,7 @@ type RunningMean struct {
 
 func (x *RunningMean) Reset() {
 	*x = RunningMean{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1210,7 @@ func (x *RunningMean) String() string {
 func (*RunningMean) ProtoMessage() {}
 
 func (x *RunningMean) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1223,7 @@ func (x *RunningMean) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMean.ProtoReflect.Descriptor instead.
 func (*RunningMean) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RunningMean) GetValue() float64 {
@@ -1185,7 +1258,7 @@ type ClientValue struct {
 
 func (x *ClientValue) Reset() {
 	*x = ClientValue{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1270,7 @@ func (x *ClientValue) String() string {
 func (*ClientValue) ProtoMessage() {}
 
 func (x *ClientValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1283,7 @@ func (x *ClientValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientValue.ProtoReflect.Descriptor instead.
 func (*ClientValue) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClientValue) GetClient() uint64 {
@@ -1245,7 +1318,7 @@ type ClientShare struct {
 
 func (x *ClientShare) Reset() {
 	*x = ClientShare{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[13]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1330,7 @@ func (x *ClientShare) String() string {
 func (*ClientShare) ProtoMessage() {}
 
 func (x *ClientShare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[13]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1343,7 @@ func (x *ClientShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientShare.ProtoReflect.Descriptor instead.
 func (*ClientShare) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClientShare) GetClient() uint64 {
@@ -1298,7 +1371,7 @@ type RunningMedian struct {
 
 func (x *RunningMedian) Reset() {
 	*x = RunningMedian{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[14]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1383,7 @@ func (x *RunningMedian) String() string {
 func (*RunningMedian) ProtoMessage() {}
 
 func (x *RunningMedian) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[14]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1396,7 @@ func (x *RunningMedian) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMedian.ProtoReflect.Descriptor instead.
 func (*RunningMedian) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RunningMedian) GetValue() float64 {
@@ -1344,7 +1417,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\x93\x0f\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xc3\x0f\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -1366,7 +1439,8 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\fclient_count\x18\xdc\x01 \x01(\x01H\x00R\vclientCount\x88\x01\x01\x125\n" +
 	"\x16inherited_client_count\x18\xdd\x01 \x01(\x01R\x14inheritedClientCount\x123\n" +
 	"\x15departed_client_count\x18\xde\x01 \x01(\x01R\x13departedClientCount\x123\n" +
-	"\boutflows\x18\xdf\x01 \x03(\v2\x16.acfl.grouping.OutflowR\boutflows\x12\x1b\n" +
+	"\boutflows\x18\xdf\x01 \x03(\v2\x16.acfl.grouping.OutflowR\boutflows\x12.\n" +
+	"\x04fold\x18\xe0\x01 \x01(\v2\x19.acfl.grouping.FoldRecordR\x04fold\x12\x1b\n" +
 	"\tactive_at\x18\f \x01(\x01R\bactiveAt\x12\x1f\n" +
 	"\vlongest_gap\x18\r \x01(\x01R\n" +
 	"longestGap\x127\n" +
@@ -1395,7 +1469,12 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\atraffic\x18Q \x01(\v2\x16.acfl.grouping.TrafficR\atrafficB\x0f\n" +
 	"\r_client_countJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"B\n" +
+	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"\x8a\x01\n" +
+	"\n" +
+	"FoldRecord\x120\n" +
+	"\x14has_departed_clients\x18\x01 \x01(\bR\x12hasDepartedClients\x12!\n" +
+	"\fis_redundant\x18\x02 \x01(\bR\visRedundant\x12'\n" +
+	"\x0fseparated_child\x18\x03 \x01(\x04R\x0eseparatedChild\"B\n" +
 	"\aOutflow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12!\n" +
 	"\fclient_count\x18\x02 \x01(\x01R\vclientCount\"\x85\x01\n" +
@@ -1486,54 +1565,56 @@ func file_internal_learn_grouping_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_grouping_state_proto_rawDescData
 }
 
-var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_learn_grouping_state_proto_goTypes = []any{
 	(*SeedState)(nil),          // 0: acfl.grouping.SeedState
-	(*Outflow)(nil),            // 1: acfl.grouping.Outflow
-	(*Traffic)(nil),            // 2: acfl.grouping.Traffic
-	(*Transition)(nil),         // 3: acfl.grouping.Transition
-	(*LocaleCount)(nil),        // 4: acfl.grouping.LocaleCount
-	(*NeighborComparison)(nil), // 5: acfl.grouping.NeighborComparison
-	(*BoundedGain)(nil),        // 6: acfl.grouping.BoundedGain
-	(*SplitResult)(nil),        // 7: acfl.grouping.SplitResult
-	(*DiscardedRange)(nil),     // 8: acfl.grouping.DiscardedRange
-	(*StatisticsRound)(nil),    // 9: acfl.grouping.StatisticsRound
-	(*Boundary)(nil),           // 10: acfl.grouping.Boundary
-	(*RunningMean)(nil),        // 11: acfl.grouping.RunningMean
-	(*ClientValue)(nil),        // 12: acfl.grouping.ClientValue
-	(*ClientShare)(nil),        // 13: acfl.grouping.ClientShare
-	(*RunningMedian)(nil),      // 14: acfl.grouping.RunningMedian
-	(*optimizer.State)(nil),    // 15: acfl.optimizer.State
-	(*aggregator.State)(nil),   // 16: acfl.aggregator.State
+	(*FoldRecord)(nil),         // 1: acfl.grouping.FoldRecord
+	(*Outflow)(nil),            // 2: acfl.grouping.Outflow
+	(*Traffic)(nil),            // 3: acfl.grouping.Traffic
+	(*Transition)(nil),         // 4: acfl.grouping.Transition
+	(*LocaleCount)(nil),        // 5: acfl.grouping.LocaleCount
+	(*NeighborComparison)(nil), // 6: acfl.grouping.NeighborComparison
+	(*BoundedGain)(nil),        // 7: acfl.grouping.BoundedGain
+	(*SplitResult)(nil),        // 8: acfl.grouping.SplitResult
+	(*DiscardedRange)(nil),     // 9: acfl.grouping.DiscardedRange
+	(*StatisticsRound)(nil),    // 10: acfl.grouping.StatisticsRound
+	(*Boundary)(nil),           // 11: acfl.grouping.Boundary
+	(*RunningMean)(nil),        // 12: acfl.grouping.RunningMean
+	(*ClientValue)(nil),        // 13: acfl.grouping.ClientValue
+	(*ClientShare)(nil),        // 14: acfl.grouping.ClientShare
+	(*RunningMedian)(nil),      // 15: acfl.grouping.RunningMedian
+	(*optimizer.State)(nil),    // 16: acfl.optimizer.State
+	(*aggregator.State)(nil),   // 17: acfl.aggregator.State
 }
 var file_internal_learn_grouping_state_proto_depIdxs = []int32{
-	14, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
-	13, // 1: acfl.grouping.SeedState.centroid_clients:type_name -> acfl.grouping.ClientShare
-	15, // 2: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
-	16, // 3: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
-	11, // 4: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
-	11, // 5: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
-	1,  // 6: acfl.grouping.SeedState.outflows:type_name -> acfl.grouping.Outflow
-	11, // 7: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
-	11, // 8: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
-	11, // 9: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
-	11, // 10: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
-	11, // 11: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	10, // 12: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
-	8,  // 13: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
-	9,  // 14: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
-	5,  // 15: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
-	7,  // 16: acfl.grouping.SeedState.split_results:type_name -> acfl.grouping.SplitResult
-	4,  // 17: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
-	3,  // 18: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
-	2,  // 19: acfl.grouping.SeedState.traffic:type_name -> acfl.grouping.Traffic
-	6,  // 20: acfl.grouping.NeighborComparison.bounded_gains:type_name -> acfl.grouping.BoundedGain
-	12, // 21: acfl.grouping.RunningMean.rows:type_name -> acfl.grouping.ClientValue
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
+	14, // 1: acfl.grouping.SeedState.centroid_clients:type_name -> acfl.grouping.ClientShare
+	16, // 2: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
+	17, // 3: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
+	12, // 4: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
+	12, // 5: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
+	2,  // 6: acfl.grouping.SeedState.outflows:type_name -> acfl.grouping.Outflow
+	1,  // 7: acfl.grouping.SeedState.fold:type_name -> acfl.grouping.FoldRecord
+	12, // 8: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
+	12, // 9: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
+	12, // 10: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
+	12, // 11: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
+	12, // 12: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
+	11, // 13: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
+	9,  // 14: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
+	10, // 15: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
+	6,  // 16: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
+	8,  // 17: acfl.grouping.SeedState.split_results:type_name -> acfl.grouping.SplitResult
+	5,  // 18: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
+	4,  // 19: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
+	3,  // 20: acfl.grouping.SeedState.traffic:type_name -> acfl.grouping.Traffic
+	7,  // 21: acfl.grouping.NeighborComparison.bounded_gains:type_name -> acfl.grouping.BoundedGain
+	13, // 22: acfl.grouping.RunningMean.rows:type_name -> acfl.grouping.ClientValue
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_grouping_state_proto_init() }
@@ -1542,15 +1623,15 @@ func file_internal_learn_grouping_state_proto_init() {
 		return
 	}
 	file_internal_learn_grouping_state_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_learn_grouping_state_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_learn_grouping_state_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_learn_grouping_state_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_learn_grouping_state_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_grouping_state_proto_rawDesc), len(file_internal_learn_grouping_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,7 +48,7 @@ func (r *round) isMeasuredBelow(group, neighbor *grouping.Seed, cost, errorCount
 		return gain.MeanGain > limit || !r.isCurrent(group, gain) && gain.MeanGain+gain.Lag > limit
 	}
 	// The smaller of two initial groups of one community always lags. A young group has no gain to lose yet.
-	return !hasPassedTest(group) ||
+	return !group.HasPassedTest() ||
 		(len(measurement.BoundedGains) > 0 || r.isYoung(group)) && !slices.ContainsFunc(measurement.BoundedGains, exceedsLimit)
 }
 

@@ -22,7 +22,7 @@ func (r *round) testGroup(group *grouping.Seed) {
 		return
 	}
 	required := getSplitRequirement(r.config)
-	if hasPassedTest(group) {
+	if group.HasPassedTest() {
 		required = getMergeRequirement(r.config)
 	}
 	neighbors = r.addTailNeighbor(group, neighbors)
@@ -36,12 +36,6 @@ func (r *round) testGroup(group *grouping.Seed) {
 	r.decideGroup(group, comparisons)
 }
 
-// hasPassedTest reports whether group has a fitted boundary. An inherited group has passed its test in the predecessor task.
-func hasPassedTest(group *grouping.Seed) bool {
-	isFitted := func(boundary *grouping.Boundary) bool { return boundary.Offset != 0 || boundary.LogPrior != 0 }
-	return slices.ContainsFunc(group.GetState().Boundaries, isFitted) || group.GetState().Transition != nil
-}
-
 const (
 	// minArbitraryClients is the size from which an initial group without a loss gain is not just too small to show one.
 	minArbitraryClients = quickTestClients / 2
@@ -52,7 +46,7 @@ const (
 // isArbitraryPart reports whether group and the neighbor of failed divide one population arbitrarily.
 // Any such part can fit its own model best, so no measurement vetoes its merge.
 func isArbitraryPart(group *grouping.Seed, activeCount int, failed *comparison) bool {
-	return failed.computeTotalGain() < maxArbitraryGain || activeCount >= minArbitraryClients && !hasPassedTest(group)
+	return failed.computeTotalGain() < maxArbitraryGain || activeCount >= minArbitraryClients && !group.HasPassedTest()
 }
 
 // decideGroup merges group if it is not worth its cost against one of the neighbors, and gives it new boundaries otherwise.
@@ -76,7 +70,7 @@ func (r *round) decideGroup(group *grouping.Seed, comparisons []comparison) {
 		}
 		// The group's clients evaluate the model of the first boundary's neighbor.
 		comparisons[0], *failed = *failed, comparisons[0]
-		if !hasPassedTest(group) {
+		if !group.HasPassedTest() {
 			// A fitted boundary would sharpen an arbitrary partition until it meets the weaker merge requirement.
 			for index := range comparisons {
 				comparisons[index].partition = nil

@@ -94,6 +94,9 @@ func (d describer) describeSplit() string {
 	switch {
 	case d.evidence.Cause == api.EventRestore:
 		return fmt.Sprintf("The restore returned group %s as group %s.", d.getLabel(restored), child)
+	case restored != 0 && d.evidence.IsPinned != nil && !*d.evidence.IsPinned:
+		return fmt.Sprintf("The rollback of group %s restored the redundant initial group %s as group %s.",
+			d.group, d.getLabel(restored), child)
 	case restored != 0:
 		return fmt.Sprintf("The rollback of group %s restored group %s as group %s, pinned.",
 			d.group, d.getLabel(restored), child)

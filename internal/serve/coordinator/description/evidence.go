@@ -24,6 +24,7 @@ type eventEvidence struct {
 
 	Cause                api.EventType `json:"cause"`
 	RestoredGroup        uint64        `json:"restored_group"`
+	IsPinned             *bool         `json:"pinned"`
 	WithdrawingGroup     uint64        `json:"withdrawing_group"`
 	Entry                string        `json:"entry"`
 	SeparatedGroup       uint64        `json:"separated_group"`
