@@ -118,7 +118,6 @@ func (b *backgroundReviewer) reviewInBackground(state *catalog.State) {
 		intents := retireExcessGroup(state.State, maxKeptCount)
 		if len(intents) == 0 {
 			b.reviewer.CheckFold, b.reviewer.MaxFoldCount = state.CheckFold, getFoldLimit(state)
-			b.reviewer.ExcludedShare = 1 - state.Settings.GetTrafficShare()
 			b.reviewer.ClientCount, b.reviewer.UpdateCount = state.View.Counters.CountActiveClients(), state.View.Counters.Applied
 			intents = b.reviewer.Review(limitGroupCount(state.Pool, maxAddedCount), state.GetTaskTime())
 		}

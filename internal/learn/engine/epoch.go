@@ -49,6 +49,7 @@ func (s *State) PlanEpoch(updates []grouping.Update, reports []check.Report, tas
 		getTaskStepSize:  sync.OnceValue(s.computeTaskStepSize),
 		getPausedEntries: sync.OnceValue(s.listPausedEntries),
 	}
+	epoch.plan.RecordExcludedShare(s.ExcludedShare)
 	for _, report := range reports {
 		epoch.reports[report.Group] = append(epoch.reports[report.Group], report)
 	}

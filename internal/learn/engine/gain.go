@@ -16,7 +16,8 @@ func (e *Epoch) stepGain(seed *grouping.Seed, group *Group, population check.Pop
 			runnerUp = state.Boundaries[0].Neighbor
 		}
 	}
-	if !group.Check.MeasureAgainst(runnerUp, state.Revision, e.taskTime) && state.NeighborComparison != nil {
+	// The last measurement keeps its bounds until another begins, since it can only prevent a merge without them.
+	if !group.Check.MeasureAgainst(runnerUp, state.Revision, e.taskTime) && runnerUp != 0 && state.NeighborComparison != nil {
 		state.NeighborComparison.BoundedGains = nil
 	}
 	releasedMass := e.previous.Pool.GetSeed(seed.ID).GetReleasedMass()

@@ -37,6 +37,8 @@ type Plan struct {
 	now                   float64
 	seeds                 map[uint64]*seedPlan
 	isAlignmentConclusive bool
+	// traffic is shared by the next states of all groups.
+	traffic *Traffic
 }
 
 // seedPlan is the part of a Plan that concerns one seed.
@@ -56,12 +58,12 @@ func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 		Steps: make([]Step, len(updates)), config: p.config, updates: updates, now: now,
 		seeds:                 make(map[uint64]*seedPlan, len(p.seeds)),
 		isAlignmentConclusive: p.isAlignmentConclusive(),
+		traffic:               p.advanceTraffic(updates, now),
 	}
-	traffic := p.advanceTraffic(updates, now)
 	for _, seed := range p.seeds {
 		next := seed.Clone()
 		if !next.Spare {
-			next.state.Traffic = traffic
+			next.state.Traffic = plan.traffic
 		}
 		plan.seeds[seed.ID] = &seedPlan{next: next, retention: 1}
 	}

@@ -515,8 +515,11 @@ type Traffic struct {
 	ClientMask uint64 `protobuf:"fixed64,2,opt,name=client_mask,json=clientMask,proto3" json:"client_mask,omitempty"`
 	// The longest recent interval, in seconds.
 	LongestInterval float64 `protobuf:"fixed64,3,opt,name=longest_interval,json=longestInterval,proto3" json:"longest_interval,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The largest share of the clients that traffic_share has excluded within retire_after_s, and the last epoch in which it did.
+	ExcludedShare float64 `protobuf:"fixed64,4,opt,name=excluded_share,json=excludedShare,proto3" json:"excluded_share,omitempty"`
+	ExcludedAt    float64 `protobuf:"fixed64,5,opt,name=excluded_at,json=excludedAt,proto3" json:"excluded_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Traffic) Reset() {
@@ -566,6 +569,20 @@ func (x *Traffic) GetClientMask() uint64 {
 func (x *Traffic) GetLongestInterval() float64 {
 	if x != nil {
 		return x.LongestInterval
+	}
+	return 0
+}
+
+func (x *Traffic) GetExcludedShare() float64 {
+	if x != nil {
+		return x.ExcludedShare
+	}
+	return 0
+}
+
+func (x *Traffic) GetExcludedAt() float64 {
+	if x != nil {
+		return x.ExcludedAt
 	}
 	return 0
 }
@@ -1477,12 +1494,15 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\x0fseparated_child\x18\x03 \x01(\x04R\x0eseparatedChild\"B\n" +
 	"\aOutflow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12!\n" +
-	"\fclient_count\x18\x02 \x01(\x01R\vclientCount\"\x85\x01\n" +
+	"\fclient_count\x18\x02 \x01(\x01R\vclientCount\"\xcd\x01\n" +
 	"\aTraffic\x12.\n" +
 	"\x13interval_started_at\x18\x01 \x01(\x01R\x11intervalStartedAt\x12\x1f\n" +
 	"\vclient_mask\x18\x02 \x01(\x06R\n" +
 	"clientMask\x12)\n" +
-	"\x10longest_interval\x18\x03 \x01(\x01R\x0flongestInterval\"\xf6\x01\n" +
+	"\x10longest_interval\x18\x03 \x01(\x01R\x0flongestInterval\x12%\n" +
+	"\x0eexcluded_share\x18\x04 \x01(\x01R\rexcludedShare\x12\x1f\n" +
+	"\vexcluded_at\x18\x05 \x01(\x01R\n" +
+	"excludedAt\"\xf6\x01\n" +
 	"\n" +
 	"Transition\x12.\n" +
 	"\x13former_client_count\x18\x01 \x01(\x04R\x11formerClientCount\x122\n" +

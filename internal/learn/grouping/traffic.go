@@ -35,11 +35,22 @@ func (p *Pool) advanceTraffic(updates []Update, now float64) *Traffic {
 			traffic.ClientMask |= update.Client.getLocaleMask()
 		}
 	}
-	if bits.OnesCount64(traffic.ClientMask) < minTrafficClients {
-		return traffic
+	if bits.OnesCount64(traffic.ClientMask) >= minTrafficClients {
+		traffic.LongestInterval = p.config.advanceLongestGap(traffic.LongestInterval, clampStatistic(now-traffic.IntervalStartedAt, 0))
+		traffic.IntervalStartedAt, traffic.ClientMask = now, 0
 	}
-	return &Traffic{IntervalStartedAt: now, LongestInterval: p.config.advanceLongestGap(traffic.LongestInterval, clampStatistic(now-traffic.IntervalStartedAt, 0))}
+	return traffic
 }
+
+// RecordExcludedShare stores the share of all clients that the task's traffic_share excludes. It must precede AdvanceSeed.
+func (p *Plan) RecordExcludedShare(share float64) {
+	if share >= p.traffic.ExcludedShare || p.now-p.traffic.ExcludedAt > p.config.RetireAfterSeconds {
+		p.traffic.ExcludedShare, p.traffic.ExcludedAt = share, p.now
+	}
+}
+
+// GetMaxExcludedShare returns the largest argument of Plan.RecordExcludedShare within retire_after_s.
+func (p *Pool) GetMaxExcludedShare() float64 { return p.getTraffic().GetExcludedShare() }
 
 // advanceLongestGap returns the maximum of gap and of longestGap, which decays during gap with the half-life retire_after_s.
 func (c Config) advanceLongestGap(longestGap, gap float64) float64 {

@@ -22,7 +22,7 @@ func (r *round) getAbsenceLimit(group *grouping.Seed) float64 {
 	// No absence is unusual during an outage, or the longest recent gap of the largest group. The sample can be newer than the pool.
 	outageSeconds := max(r.pool.MeasureOutage(r.lastSeenAt), r.largestGroup.GetState().LongestGap)
 	// A task that selects few clients can have none of a small community.
-	minSeconds := r.config.RetireAfterSeconds / (1 - r.maxExcludedShare)
+	minSeconds := r.config.RetireAfterSeconds / (1 - r.pool.GetMaxExcludedShare())
 	return max(minSeconds, usualGapMultiple*group.GetState().UsualGap.GetValue(), outageMultiple*outageSeconds)
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/review"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 	"github.com/acfl/acfl/internal/tools/simulate"
 )
 
@@ -152,9 +151,9 @@ func TestArmWithoutAClientOfACommunityKeepsItsGroup(t *testing.T) {
 	f := newFleet(t)
 	selected, excluded := f.addCommunity(f.drawPoint(nil, 1), 20, 0), f.addCommunity(f.drawPoint(nil, 1), 15, 0)
 	f.trainUntilGrouped(selected, excluded)
-	f.backend.reviewer.ExcludedShare = 0.9
+	f.backend.state.ExcludedShare = 0.9
 	f.runRounds(10, 24, selected)
-	f.backend.reviewer.ExcludedShare = 0
+	f.backend.state.ExcludedShare = 0
 	f.runRounds(6, 24, selected)
 	require.True(t, len(f.backend.state.Groups) == 2, "the group is retired before its clients have had 7 days to return")
 	f.runRounds(2, 24, selected)
@@ -235,12 +234,13 @@ func TestLeaderChangeAfterTrafficShareIsRaisedRetiresNoExcludedCommunity(t *test
 	f := newFleet(t)
 	selected, excluded := f.addCommunity(f.drawPoint(nil, 1), 20, 0), f.addCommunity(f.drawPoint(nil, 1), 15, 0)
 	f.trainUntilGrouped(selected, excluded)
-	f.backend.reviewer.ExcludedShare = 0.9
+	f.backend.state.ExcludedShare = 0.9
 	f.runRounds(10, 24, selected)
 	require.True(t, len(f.backend.state.Groups) == 2, "the group is retired while its clients are excluded")
+	f.backend.state.ExcludedShare = 0
 	f.backend.reviewer = review.New(1)
 	f.runRounds(3, 24, selected)
-	require.True(xfail.Mark(t), len(f.backend.state.Groups) == 2, "the group is retired before its clients have had 7 days to return")
+	require.True(t, len(f.backend.state.Groups) == 2, "the group is retired before its clients have had 7 days to return")
 }
 
 func TestPauseDoesNotBlockReplacementAtMaxGroups(t *testing.T) {
@@ -255,5 +255,5 @@ func TestPauseDoesNotBlockReplacementAtMaxGroups(t *testing.T) {
 	late := f.addCommunity(f.drawPoint(nil, 1), 20, 20)
 	f.runRounds(12, 4, language, dialect, late)
 	group := f.findGroup(late)
-	require.True(xfail.Mark(t), group != f.findGroup(language) && group != f.findGroup(dialect), "the distinct community has no group")
+	require.True(t, group != f.findGroup(language) && group != f.findGroup(dialect), "the distinct community has no group")
 }
