@@ -1,8 +1,17 @@
-# Under weight decay a mask stops its neighbors from learning (open)
+# Under weight decay a mask stopped its neighbors from learning
 
 **Found by** the independent tester `remnants` (a model), in 3 of 3 runs, and in 0.4.0 too.
 
-**Symptom.** A bias has masks of -1e4, and each round decays it by 0.001, all in `f32`. After 30 rounds the 15 neighbors of each mask have an excess loss of 0.80 to 0.83, of an initial 1. With masks of -20 they have 0.005.
-Without loss reports the other values oscillated in 2 of 3 runs.
+**Symptom.** A bias has masks of -1e4, and each round decays it by 0.001, all in `f32`. After 30 rounds the 15 neighbors of each mask had an excess loss of 0.80 to 0.83, of an initial 1. Without loss reports the other values oscillated.
 
-**Likely cause, from reading.** The mask's delta sets the moment of its row of 16, and the masks are part of `GetInitialScale`, which bounds the step size. No fix was attempted, and there is no test yet.
+**Cause.** The mask's delta of 10 set the moment of its row, the mean of all moments and the norm of each update. Its value set the scales of the trust region.
+
+**Fix.** A mask is a constant: an upload's delta is zero there, and no scale includes it. Both losses are now 0.005, as with masks of -20.
+
+**Rejected.** Giving a mask a row of its own changes the stored moments. Omitting it only from the moments leaves it the largest part of its row's step, which the trust region then scales down.
+Treating every outlier as a constant would freeze ordinary values, such as a prior of -4.6 among zeros. So a mask must also be at most -1,000.
+
+**Costs.** A value of that kind that should train does not. Only a tensor with masks takes a slower path in an upload, without the packed kernel.
+In an `i8` or `packed` upload, the client's rounding of a block still depends on the mask's delta.
+
+**Test.** `TestDecayedMaskHasNoEffectOnAStep`.

@@ -61,7 +61,7 @@ func (r *Release) limitSingularValues(step []float32, stepSize, radiusFactor flo
 	for matrix := range r.Geometry.ListTensors() {
 		values := step[matrix.Begin:matrix.End]
 		shapeFactor := 1/math.Sqrt(float64(matrix.ColumnCount)) + 1/math.Sqrt(float64(len(values)/matrix.ColumnCount))
-		norm := math.Sqrt(matrix.ComputeDot(r.Base, r.Base))
+		norm := math.Sqrt(matrix.ComputeSquaredNorm(r.Base))
 		if matrix.StartsAtZero {
 			norm = max(norm, r.baseScale*math.Sqrt(float64(len(values))))
 		}

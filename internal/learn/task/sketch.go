@@ -46,7 +46,11 @@ func (t *Task) listSampleTerms() [][]tensor.SketchTerm {
 	buckets, weights := t.getSketch()
 	terms := make([][]tensor.SketchTerm, len(t.trainable))
 	for index, trainable := range t.trainable {
-		terms[index] = tensor.ListSampleTerms(buckets[trainable.begin:trainable.end], weights[trainable.begin:trainable.end])
+		tensorWeights := slices.Clone(weights[trainable.begin:trainable.end])
+		for _, mask := range t.getMasks()[index] {
+			tensorWeights[mask] = 0
+		}
+		terms[index] = tensor.ListSampleTerms(buckets[trainable.begin:trainable.end], tensorWeights)
 	}
 	return terms
 }

@@ -128,6 +128,9 @@ func (t *Task) ParseAcceptedUpdate(body []byte) (*Update, error) {
 		if err != nil {
 			return nil, err
 		}
+		if masks := t.getMasks()[i]; len(masks) > 0 {
+			update.deltas[i] = maskedDelta{update.deltas[i], masks}
+		}
 	}
 	if update.Signature, err = t.decodeSignature(file); err != nil {
 		return nil, err

@@ -39,6 +39,8 @@ type Matrix struct {
 	Span
 	ColumnCount  int
 	StartsAtZero bool
+	// masks is the result of FindMasks.
+	masks []int
 }
 
 type tensorRows struct {
@@ -58,8 +60,10 @@ func (g *Geometry) AddTensor(offset int, shape []int, initialValues []float32) {
 		g.matrixCount++
 	}
 	rowLength *= (minRowLength + rowLength - 1) / rowLength
-	squaredNorm := float64(Dot(initialValues, initialValues))
-	g.tensors = append(g.tensors, tensorRows{Matrix{Span{offset, offset + length}, columnCount, squaredNorm == 0}, rowLength, g.rowCount})
+	masks := FindMasks(initialValues)
+	squaredNorm := Matrix{Span: Span{0, length}, masks: masks}.ComputeSquaredNorm(initialValues)
+	matrix := Matrix{Span{offset, offset + length}, columnCount, squaredNorm == 0, masks}
+	g.tensors = append(g.tensors, tensorRows{matrix, rowLength, g.rowCount})
 	g.rowCount += (length + rowLength - 1) / rowLength
 	g.parameterCount += length
 	g.initialSquaredNorm += squaredNorm
@@ -145,7 +149,7 @@ func (g *Geometry) ComputeMean(getValue func(index int) float64) (mean float64) 
 func (g *Geometry) MeasureScale(model []float32) float64 {
 	var squaredNorm float64
 	for _, rows := range g.tensors {
-		squaredNorm += rows.ComputeDot(model, model)
+		squaredNorm += rows.ComputeSquaredNorm(model)
 	}
 	return math.Sqrt(squaredNorm / float64(g.parameterCount))
 }
