@@ -62,6 +62,8 @@ type Update struct {
 	IsExcluded, IsMisaligned bool
 	// WasErased is set if the client was ever erased, so that the buffer may hold a contribution of it without its key.
 	WasErased bool
+	// IsFormat5 is set if the update was accepted while a node of release 0.4.0 could be a member.
+	IsFormat5 bool
 }
 
 // Delta is a client's trained model minus its base model, in any encoding.

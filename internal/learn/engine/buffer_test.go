@@ -199,3 +199,16 @@ func TestMisalignedUpdateLosesWeight(t *testing.T) {
 	c.runEpoch(updates)
 	c.expectVector(1, BufferedSum, 0.2, 0.002)
 }
+
+func TestUpdateOfFormat5HasTheWeightOfTheEarlierRelease(t *testing.T) {
+	for gap, expected := range map[*uint32]float64{nil: 1.0 / 6, new(uint32(60)): 1.0 / 3} {
+		c := newTestTask(t, Values{0}, []float32{1})
+		updates := c.newUpdates(3, 1, c.GetBase(1), Values{1})
+		for index := range updates {
+			updates[index].Balance, updates[index].GapSeconds = grouping.BalanceOne/1000, gap
+		}
+		c.runEpoch(updates)
+		actual := c.Pool.GetSeed(1).GetState().Aggregator.Buffer.Mass / 3
+		require.True(t, math.Abs(actual-expected) < 1e-6, "with a recorded gap %t, the weight is %v, expected %v", gap != nil, actual, expected)
+	}
+}

@@ -37,6 +37,9 @@ type Intent struct {
 	// HasDepartedClients is set for the retirement of a group whose clients are mostly absent. They do not count for the successor.
 	HasDepartedClients bool
 
+	// FormerGroupCount is the number of groups before the intents of a review. A split may return to it even above max_groups.
+	FormerGroupCount int
+
 	// The reviewer sets the remaining fields, for a split or a refit.
 
 	// Revision is the revision of Group that was reviewed. The intent is dropped if it has changed.
@@ -255,7 +258,7 @@ func (p *Pool) redirectBoundaries(mergedID, successorID uint64) *Pool {
 }
 
 func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float64) (*Pool, error) {
-	if len(p.ListGroups()) >= p.config.MaxGroups {
+	if len(p.ListGroups()) >= max(p.config.MaxGroups, intent.FormerGroupCount) {
 		return nil, fmt.Errorf("the group count has reached max_groups (%d)", p.config.MaxGroups)
 	}
 	if p.IsAnchored(group) {

@@ -25,7 +25,7 @@ func (r *round) canAddGroup() bool {
 	return len(r.liveGroups)-len(r.isRemoved)+len(r.splits) < r.config.MaxGroups
 }
 
-// reserveGroup reports whether parent may get a child with lossGain. At max_groups it merges the group with the least
+// reserveGroup reports whether parent may get a child with lossGain. At or above max_groups it merges the group with the least
 // loss gain, if that is less than mergeCostShare of lossGain, so that weak groups cannot exclude a distinct community.
 func (r *round) reserveGroup(parent *grouping.Seed, lossGain float64) bool {
 	if r.canAddGroup() {
@@ -45,8 +45,7 @@ func (r *round) reserveGroup(parent *grouping.Seed, lossGain float64) bool {
 			weakest = *option
 		}
 	}
-	// If the operator has lowered max_groups below the group count, one merge would not permit the split.
-	if weakest.group == 0 || len(r.pool.ListGroups()) > r.config.MaxGroups {
+	if weakest.group == 0 {
 		return false
 	}
 	weakest.Cost = cost

@@ -162,3 +162,18 @@ func TestRunIsDeterministic(t *testing.T) {
 		t.Errorf("two runs gave %d and %d events; expected the same non-empty list", len(runs[0]), len(runs[1]))
 	}
 }
+
+func TestDistinctCommunityReplacesAGroupAboveMaxGroups(t *testing.T) {
+	t.Parallel()
+	f := newDecidingFleet(t)
+	language, other := f.addCommunity(f.drawPoint(nil, 1), 60, 60), f.addCommunity(f.drawPoint(nil, 1), 40, 40)
+	dialect := f.addCommunity(f.drawPoint(language.optimum, dialectDistance), 20, 20)
+	f.trainUntilGrouped(language, other, dialect)
+	f.runRounds(12, 4, language, other, dialect)
+	f.editConfig(func(config *grouping.Config) { config.MaxGroups = 2 })
+	late := f.addCommunity(f.drawPoint(nil, 1), 20, 20)
+	f.runRounds(12, 4, language, other, dialect, late)
+	groups := f.listGroups([]*fleetCommunity{language, other, dialect})
+	require.True(t, !slices.Contains(groups, f.findGroup(late)) && len(f.backend.state.Groups) == 3,
+		"the distinct community is in group %d of %d, and the others are in %v", f.findGroup(late), len(f.backend.state.Groups), groups)
+}
