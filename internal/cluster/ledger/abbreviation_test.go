@@ -58,9 +58,9 @@ func TestAbbreviationShortensAccepts(t *testing.T) {
 	command := wrapAccepts(accepts...)
 	plain, abbreviated := require.Value(proto.Marshal(command)), require.Value(EncodeCommand(command))
 	// The group is the only part of an earlier receipt that an observation keeps.
-	expectedBytes := 41 - proto.Size(&ledgerpb.Client{Group: 1})
-	if savedBytes := (len(plain) - len(abbreviated)) / len(accepts); savedBytes < expectedBytes {
-		t.Errorf("abbreviation saves %d bytes for each Accept, expected at least %d", savedBytes, expectedBytes)
+	expectedBytes := 419 - len(accepts)*proto.Size(&ledgerpb.Client{Group: 1})
+	if savedBytes := len(plain) - len(abbreviated); savedBytes < expectedBytes {
+		t.Errorf("abbreviation saves %d bytes of %d Accepts, expected at least %d", savedBytes, len(accepts), expectedBytes)
 	}
 }
 
