@@ -111,7 +111,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## Tools and deployment
 
 - [Checking exactly-once in the parameters](verification.md)
-- [What the fault tests reach](fault-test-reach.md)
+- [What the fault tests reach](fault-test-reach.md), and [the review of the checks and promises that changed after 0.4.0](changed-checks-after-0.4.0.md)
 - [The load generator](load-generator.md), and [its load for many large models](target-load.md)
 - [What a simulated client computes](simulated-clients.md), and [replaying a trace](replay-and-comparison.md)
 - [A neural benchmark](neural-benchmark.md)
