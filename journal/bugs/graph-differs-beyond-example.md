@@ -20,7 +20,7 @@
 
 **Rejected.** Extreme inputs to the whole graph: a model amplifies rounding there, so correct graphs would be refused. A list of permitted operators would refuse working ones. `custom_translation_table` did not replace `Sigmoid`, and the check's absolute tolerance of 1e-4 hid that; the test of relative precision showed it.
 
-**Cost.** An export traces and converts once more: 23 to 32% more CPU time for a small transformer, attention model and LSTM. A gradient step of the last two took 4 and 6% longer, in 300 alternating runs on a loaded machine.
+**Cost.** An export traces and converts once more: 23 to 32% more CPU time for a small transformer, attention model and LSTM. The check now traces with fixed sizes, which lowered its own time from 2.3 to 1.5 s for a transformer, and from 2.6 to 1.8 s for an LSTM, of exports that take about 13 s (one run each, on a loaded machine). The rest is the conversion that it checks. A gradient step of the last two took 4 and 6% longer, in 300 alternating runs on a loaded machine.
 
 **Remaining.** The check samples, and uses the exporting machine's runtime. A graph that 0.4.0 exported keeps its errors, since a task's graph never changes.
 

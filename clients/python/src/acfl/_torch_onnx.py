@@ -165,7 +165,11 @@ class _OneHotCheck(torch.overrides.TorchFunctionMode):
 
 
 def trace_function(
-    function: Callable[[Tensors], Tensors], inputs: Tensors, decompositions: Any = None
+    function: Callable[[Tensors], Tensors],
+    inputs: Tensors,
+    decompositions: Any = None,
+    *,
+    has_dynamic_rows: bool = True,
 ) -> torch.fx.GraphModule:
     """Record the ATen operators that function runs, which torch.export cannot do for autograd."""
     output_names: list[str] = []
@@ -181,7 +185,7 @@ def trace_function(
     fake_inputs = []
     for name, tensor in inputs.items():
         sizes = [DimDynamic.STATIC] * tensor.ndim
-        if _is_batch(name):
+        if has_dynamic_rows and _is_batch(name):
             sizes[0] = DimDynamic.DUCK
         context: Any = StatelessSymbolicContext(dynamic_sizes=sizes)
         fake_inputs.append(fake_mode.from_tensor(tensor, symbolic_context=context))

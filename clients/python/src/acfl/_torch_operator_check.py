@@ -127,7 +127,8 @@ def check_operators(functions: Sequence[Callable[[Tensors], Tensors]], inputs: T
     """Raise ValueError, with the operator's name, unless each computes and fails as in PyTorch."""
     distinct_calls: dict[str, _Call] = {}
     for function in functions:
-        traced = trace_function(function, inputs)
+        # The trace runs only on inputs, and symbolic sizes would take most of its time.
+        traced = trace_function(function, inputs, has_dynamic_rows=False)
         with torch.no_grad():
             _CallRecorder(traced, distinct_calls).run(*map(_copy_tensor, inputs.values()))
     calls = {f"call{index}": call for index, call in enumerate(distinct_calls.values())}
