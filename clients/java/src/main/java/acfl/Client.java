@@ -176,6 +176,7 @@ public final class Client implements Closeable {
     float[] signatureCopy = signature == null ? null : signature.clone();
     return runCheckIn(
         () -> {
+          directory.releaseUnusedMappings();
           taskCache.verifyReference();
           Encoding encoding = selectEncoding(taskCache.getTask());
           // After an expired training URL the next check-in names the served model in Acfl-Have, so

@@ -61,6 +61,7 @@ public final class ModelSelector implements Closeable {
    */
   public synchronized PublishedModel selectModel(ToDoubleFunction<PublishedModel> lossFunction) throws IOException {
     try {
+      directory.releaseUnusedMappings();
       Manifest manifest = downloadManifest();
       State stored = store.loadState();
       // The edges of a CDN lag, so an older manifest is no error.

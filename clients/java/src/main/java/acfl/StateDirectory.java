@@ -1,6 +1,7 @@
 package acfl;
 
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /** A client's directory, which one Client of one process holds at a time. */
@@ -16,6 +18,9 @@ final class StateDirectory implements Closeable {
   // Closing any descriptor of a file releases the process's POSIX lock on it, so a second Client
   // in this process must be refused before it opens the lock file.
   private static final Set<Path> OPEN_DIRECTORIES = Collections.synchronizedSet(new HashSet<>());
+
+  // A call writes a copy of the stored files, or of one model for each of its candidates.
+  private static final int MIN_FREE_STATE_COUNT = 4;
 
   private final Path path;
   private FileChannel lockChannel;
@@ -58,6 +63,22 @@ final class StateDirectory implements Closeable {
    */
   void syncVisibleEntries() {
     trySyncDirectory(path);
+  }
+
+  /** Frees the disk space of replaced files, if the next files might not fit without it. */
+  void releaseUnusedMappings() {
+    releaseUnusedMappings(path.toFile().getUsableSpace());
+  }
+
+  void releaseUnusedMappings(long usableBytes) {
+    long storedBytes = 0;
+    for (File file : Optional.ofNullable(path.toFile().listFiles()).orElse(new File[0])) {
+      storedBytes += file.length();
+    }
+    // A mapping retains its deleted file until a garbage collection, which a large heap rarely has.
+    if (usableBytes < MIN_FREE_STATE_COUNT * storedBytes) {
+      System.gc();
+    }
   }
 
   @Override

@@ -35,6 +35,21 @@ public final class StoredFileTest {
     }
   }
 
+  @Test(timeout = 120_000)
+  public void replacedFileIsUnmappedIfTheDiskIsNearlyFull() throws Exception {
+    try (var state = new StateDirectory(directory.newFolder().toPath())) {
+      StoredFile file = state.getFile("model");
+      for (int index = 0; index < 2; index++) {
+        file.writeContent("key", new byte[100_000]);
+      }
+      state.releaseUnusedMappings(100_000);
+      // Another thread unmaps what the collection has found.
+      while (Files.readString(Path.of("/proc/self/maps")).contains(file.path() + " (deleted)")) {
+        Thread.sleep(500);
+      }
+    }
+  }
+
   @Test
   public void corruptFileIsNotMapped() throws IOException {
     byte[] content = Files.readAllBytes(writeFile(new byte[100_000]).path());
