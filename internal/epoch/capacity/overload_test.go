@@ -141,6 +141,7 @@ const sustainedRate, seedCount = 900, 3
 func getHealthyResources(int) (linkRate, updateCapacity float64) { return 1200, 90_000 }
 
 func TestSustainableLoadIsNotRefused(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(seedCount) {
 		model := clusterModel{func(int) float64 { return sustainedRate }, false, getHealthyResources, seed}
 		if sum := sumSeconds(model.simulateCluster(600)); sum.refusedCheckInCount+sum.refusedUploadCount > 0 {
@@ -150,6 +151,7 @@ func TestSustainableLoadIsNotRefused(t *testing.T) {
 }
 
 func TestOverloadKeepsTheGoodputAndRefusesNoUpload(t *testing.T) {
+	t.Parallel()
 	const settledSecond, endSecond = 120, 600
 	for seed := range uint64(seedCount) {
 		seconds := clusterModel{func(second int) float64 {
@@ -181,6 +183,7 @@ func TestOverloadKeepsTheGoodputAndRefusesNoUpload(t *testing.T) {
 }
 
 func TestInvitedUploadsPassTheLossOfAZone(t *testing.T) {
+	t.Parallel()
 	const faultSecond = 300
 	for seed := range uint64(seedCount) {
 		seconds := clusterModel{func(int) float64 { return 2000 }, true, func(second int) (linkRate, updateCapacity float64) {

@@ -34,8 +34,9 @@ func runAfterSlowEpochs(t *testing.T, test func(*smallDiskCluster)) {
 		for marker := 1; marker <= 2; marker++ {
 			c.contributeUpdate(1, 0, marker)
 			setFailing(true)
-			time.AfterFunc(15*time.Second, func() { setFailing(false) })
 			require.Value(c.getCoordinator(1).Ledger.RequestSeal(c.ctx, 0, false))
+			time.Sleep(15 * time.Second)
+			setFailing(false)
 			for c.getCoordinator(1).GetStatus().AppliedUpdateCount <= uint64(marker) {
 				time.Sleep(100 * time.Millisecond)
 			}
