@@ -93,6 +93,7 @@ var suites = map[string]struct {
 		"early_refresh": checkEarlyRefresh,
 		"late_deferral": checkLateDeferral,
 		"quota":         checkQuota,
+		"quota_refresh": checkRefreshUnderQuota,
 		"capacity":      checkCapacity,
 		"eligibility":   checkEligibility,
 		"replaced_task": checkTaskReplacedInDeferral,

@@ -151,6 +151,13 @@ func checkLateDeferral(t *testing.T, d *device) {
 	d.requireDeferredRound(api.DeferralCapacity, 0, 0)
 }
 
+// checkRefreshUnderQuota gives a round without training data the quota's only token.
+func checkRefreshUnderQuota(t *testing.T, d *device) {
+	d.changeSettings(d.createOwnTask(), `{"quota":{"max_check_ins_per_second":0.001}}`)
+	r := d.runPacedRound("no_data top_1 1")
+	require.True(t, r.source == "served" && r.delaySeconds == 0, "the round is %+v, expected the offer", r)
+}
+
 func checkQuota(t *testing.T, d *device) {
 	admin := d.createOwnTask()
 	d.changeSettings(admin, `{"quota":{"max_check_ins_per_second":0.001}}`)

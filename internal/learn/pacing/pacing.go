@@ -5,7 +5,7 @@
 //   - Pacing retires no group: no interval exceeds a quarter of retire_after_s, and under a rate limit
 //     the clients of a group that has been idle for that long precede all others.
 //   - One priority orders the clients at the ask and at the upload.
-//   - A client is charged once for each update, however often it asks.
+//   - A client is charged once for each update, however often it asks, and not if it then sends no signature.
 //   - A deferral has a finite delay, and a limit that binds spreads the delays.
 //   - In a private task, the decision depends only on the settings and on the client's own record.
 //
@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"hash/crc32"
 	"maps"
+	"strings"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -119,11 +120,14 @@ type Pacer struct {
 	charges  *simplelru.LRU[Round, charge]
 	// useCounts is keyed by the checksum of an invitation.
 	useCounts *simplelru.LRU[uint32, int]
+	// prepaidClients have asked, and have not refreshed their model since.
+	prepaidClients *simplelru.LRU[string, struct{}]
 }
 
 // charge is what the limits have counted for a round. It is valid until expiresAt.
 type charge struct {
-	isInvited bool
+	// limiters have counted the round's invitation. They are empty for a deferred round.
+	limiters  []*limiter
 	expiresAt float64
 }
 
@@ -168,7 +172,14 @@ func (p *Pacer) applyRateLimits(task Task, client Client, now float64) Deferral 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	last, isRepeated := p.getCharge(client.Round, now)
-	if last.isInvited {
+	if len(last.limiters) > 0 {
+		// The client has no data, or has completed an earlier update, so another may train in its place.
+		if client.Stage == StageRefresh {
+			for _, limit := range last.limiters {
+				limit.usedCount = max(limit.usedCount-1, 0)
+			}
+			p.charges.Remove(client.Round)
+		}
 		return Deferral{}
 	}
 	nodeCount, isCharged := float64(max(task.NodeCount, 1)), client.Stage != StageRefresh
@@ -199,7 +210,7 @@ func (p *Pacer) applyRateLimits(task Task, client Client, now float64) Deferral 
 		for _, limit := range charged {
 			limit.usedCount++
 		}
-		p.charges.Add(client.Round, charge{isInvited: true, expiresAt: now + InvitationLifetimeSeconds})
+		p.charges.Add(client.Round, charge{limiters: charged, expiresAt: now + InvitationLifetimeSeconds})
 	}
 	return Deferral{}
 }
@@ -224,6 +235,23 @@ func (p *Pacer) RedeemInvitation(invitation string) bool {
 	useCount, _ := p.useCounts.Get(key)
 	p.useCounts.Add(key, useCount+1)
 	return useCount < maxInvitationUseCount
+}
+
+// PrepayRefresh records that an ask of the client has paid for the check-in without a signature that can follow it.
+func (p *Pacer) PrepayRefresh(clientID string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.prepaidClients == nil {
+		p.prepaidClients, _ = simplelru.NewLRU[string, struct{}](maxChargeCount, nil)
+	}
+	p.prepaidClients.Add(strings.Clone(clientID), struct{}{})
+}
+
+// RedeemRefresh is true once after PrepayRefresh.
+func (p *Pacer) RedeemRefresh(clientID string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.prepaidClients != nil && p.prepaidClients.Remove(clientID)
 }
 
 func (p *Pacer) getCharge(round Round, now float64) (_ charge, isValid bool) {

@@ -202,6 +202,27 @@ func TestInvitedClientHasThePriorityForItsUpload(t *testing.T) {
 	}
 }
 
+func TestRoundsWithoutASignatureUseNoInvitationOfOtherClients(t *testing.T) {
+	const quota, durationSeconds = 5, 200
+	task := Task{Capacity: Capacity{UpdatesPerSecond: quota, Reason: api.DeferralQuota}}
+	pacer, invitedCount := &Pacer{}, 0
+	for index := range 10 * durationSeconds {
+		now := float64(index) / 10
+		reader := Client{Round: Round{Client: uint64(2 * index)}, IsEligible: true, IsNew: true, Balance: 1}
+		// A repeated refresh returns no further invitation.
+		for _, reader.Stage = range []Stage{StageAsk, StageRefresh, StageRefresh} {
+			pacer.DecideCheckIn(task, reader, now)
+		}
+		trainer := Client{Round: Round{Client: uint64(2*index + 1)}, IsEligible: true, SecondsSinceUpdate: 60, Balance: 0.1}
+		if pacer.DecideCheckIn(task, trainer, now).Reason == "" {
+			invitedCount++
+		}
+	}
+	if math.Abs(float64(invitedCount)-quota*durationSeconds) > quota*capacityBurstSeconds {
+		t.Errorf("%d clients with data were invited, expected %d", invitedCount, quota*durationSeconds)
+	}
+}
+
 func TestRepeatedAsksChangeNoOtherClientsDecision(t *testing.T) {
 	for name, task := range map[string]Task{
 		"quota":       {Capacity: Capacity{UpdatesPerSecond: 2, Reason: api.DeferralQuota}},

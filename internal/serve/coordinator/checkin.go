@@ -33,11 +33,7 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 			return api.CheckInReply{}, err
 		}
 	}
-	// A blocked client uses no quota, and is refused below. An invited one has used it already.
-	if err := c.checkCheckInQuota(func(limiter *rate.Limiter) bool {
-		return stage == pacing.StageInvited && c.pacer.RedeemInvitation(request.Invitation) ||
-			c.checkLocalBlock(request.ClientID) != nil || limiter.Allow()
-	}); err != nil {
+	if err := c.checkCheckInQuota(func(limiter *rate.Limiter) bool { return c.chargeCheckIn(limiter, request, stage) }); err != nil {
 		return api.CheckInReply{}, err
 	}
 	ctx, end := c.beginRequest(ctx, request.Body)
@@ -47,6 +43,18 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 		return api.CheckInReply{}, err
 	}
 	return c.answerCheckIn(ctx, state, request, stage)
+}
+
+// chargeCheckIn takes one token for each round. A blocked client takes none, and is refused later.
+func (c *Coordinator) chargeCheckIn(limiter *rate.Limiter, request api.CheckInRequest, stage pacing.Stage) (isAllowed bool) {
+	if stage == pacing.StageInvited && c.pacer.RedeemInvitation(request.Invitation) ||
+		stage == pacing.StageRefresh && c.pacer.RedeemRefresh(request.ClientID) || c.checkLocalBlock(request.ClientID) != nil {
+		return true
+	}
+	if isAllowed = limiter.Allow(); isAllowed && stage == pacing.StageAsk {
+		c.pacer.PrepayRefresh(request.ClientID)
+	}
+	return isAllowed
 }
 
 func (c *Coordinator) answerCheckIn(

@@ -146,6 +146,21 @@ func TestReachableVotersDivideTheCheckInQuota(t *testing.T) {
 	})
 }
 
+func TestSmallestCheckInQuotaAdmitsAnAskAndItsRefresh(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"quota":{"max_check_ins_per_second":0.5}}`)})
+		// A linearizable read loads the setting.
+		require.Value(c.getCoordinator(1).GetTask(c.ctx))
+		request := api.CheckInRequest{ClientID: "device", TaskID: c.task.TaskID, Encoding: api.EncodingF32}
+		for _, request.IsAsk = range []bool{true, false} {
+			_, err := c.getCoordinator(1).CheckIn(c.ctx, request)
+			require.NoError(c, err)
+		}
+		_, err := c.getCoordinator(1).CheckIn(c.ctx, request)
+		c.expectCode(err, api.CodeRateLimited)
+	})
+}
+
 func TestNewTaskHasAShareOfTheDisksAtOnce(t *testing.T) {
 	runWithSmallDisks(t, func(c *smallDiskCluster) {
 		emoji := c.selectTask("emoji")

@@ -79,7 +79,7 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 	// Most refusals of an overloaded node are these, and verifying a token would be their main cost.
 	// An invited client has passed them once, and has computed its signature since.
 	if r.name == checkInRouteName && e.request.Header.Get(api.HeaderInvitation) == "" {
-		if err := s.tasks.ShedCheckIn(e.taskName); err != nil {
+		if err := s.tasks.ShedCheckIn(e.taskName); err != nil && !e.mayBePrepaid(err) {
 			// Repeated refusals would make an anonymous HTTP/2 connection count as stalled, so its second one authenticates it.
 			if getConnectionRecord(e.ctx).countAnonymousRefusal() > 1 {
 				if _, authorizationErr := s.authorizeRequest(r, e); authorizationErr == nil {
@@ -118,4 +118,10 @@ func (s *Server) runRoute(r route, e *exchange) (err error) {
 		}
 		return r.handle(e)
 	})
+}
+
+// mayBePrepaid reports whether refusal is that of a check-in quota, and the request a refresh, for which its ask can have paid.
+func (e *exchange) mayBePrepaid(refusal error) bool {
+	problem, isProblem := errors.AsType[*api.Problem](refusal)
+	return isProblem && problem.Code == api.CodeRateLimited && e.request.ContentLength <= 0 && e.request.Header.Get(api.HeaderAsk) == ""
 }
