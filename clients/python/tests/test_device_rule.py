@@ -134,6 +134,19 @@ def test_only_withdrawal_replaces_better_incumbent(run_round, offers):
     assert [offers.requests[-1].headers[name] for name in names] == ["1", "2", "token"]
 
 
+@pytest.mark.parametrize(("headers", "expected"), [({}, 9), ({"acfl-withdrawn": "1"}, 0)])
+def test_failed_round_leaves_no_withdrawn_model_in_the_learner(
+    run_round, offers, headers, expected
+):
+    learner, loaded_values = DistanceLearner(), []
+    learner.load_model = lambda parameters: loaded_values.append(parameters["weight"].item())
+    run_round(9, learner)
+    offers.headers, learner.step = headers, math.nan
+    with pytest.raises(ValueError, match="diverged"):
+        run_round(5, learner)
+    assert loaded_values[-1] == expected
+
+
 def test_device_without_data_takes_offer(run_round):
     run_round(9)
     learner = DistanceLearner()

@@ -93,6 +93,7 @@ class Client:
         if locale:
             self._headers["Acfl-Locale"] = quote(locale)
         self._invitation = ""
+        self._withdrawal_count = 0
         self._use_model_urls = use_model_urls
         self._last_model: Model | None = None
         # Large pages halve the time to store a large model, but enlarge every small write.
@@ -362,6 +363,7 @@ class Client:
         write_deployment(self._cache, task, frozen, deployment)
 
     def _delete_withdrawn_model(self) -> None:
+        self._withdrawal_count += 1
         self._schedule.require_refresh()
         self._state.delete_model()
 

@@ -97,7 +97,7 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
             device. Their values stay in the client's state file and replace the served ones.
     """
     task, bodies = client.cluster.get_task(), client.cluster.shared_bodies
-    report = Report()
+    report, withdrawal_count = Report(), client._withdrawal_count
     try:
         bodies.verify_external_tensors(
             lambda names: {
@@ -108,6 +108,8 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
         with learner.preserve_model():
             result = _Round(client, learner, local_tensors, report).run_steps()
     except Exception as error:
+        if client._withdrawal_count > withdrawal_count:
+            _replace_withdrawn_model(client, learner)
         # An updated application can need the task that has replaced the stored one.
         client._schedule.delete_deferred_task()
         report.send_outcome(client, error)
@@ -117,6 +119,16 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
             learner._retain_external_tensors(task, originals)
     report.send_outcome(client)
     return replace(result, metrics_error=report.metrics_error)
+
+
+def _replace_withdrawn_model(client: Client, learner: Learner) -> None:
+    """Load the stored or the initial model after a failed round, and keep its exception."""
+    try:
+        model = (client._read_deployment() or client._get_shared_reference()).parameters
+        learner._last_config = _copy_config(client)
+        learner.load_model(isolate_parameters(learner.load_model, model))
+    except Exception as error:
+        _logger.warning("the learner keeps a withdrawn model: %r", error)
 
 
 class _Round:

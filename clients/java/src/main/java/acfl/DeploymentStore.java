@@ -1,6 +1,7 @@
 package acfl;
 
 import java.io.IOException;
+import java.nio.file.Files;
 
 /**
  * The model that the last round deployed. The file's key is the task ID, and its body is an F32
@@ -13,6 +14,11 @@ record DeploymentStore(StateDirectory directory) {
 
   boolean hasDeployment(Task task) {
     return getFile().hasKey(task.id());
+  }
+
+  /** Reports whether there is a stored model of any task. */
+  boolean hasFile() {
+    return Files.exists(getFile().path());
   }
 
   /** Returns null for the initial model. */

@@ -1,5 +1,6 @@
 package acfl;
 
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import java.util.regex.Pattern;
  */
 final class Json {
   private static final int MAX_DEPTH = 200;
-  private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,18}");
+  private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,19}");
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
 
   private final String text;
@@ -88,7 +89,7 @@ final class Json {
       offset++;
     }
     String literal = text.substring(start, offset);
-    if (INTEGER.matcher(literal).matches()) {
+    if (INTEGER.matcher(literal).matches() && new BigInteger(literal).bitLength() < Long.SIZE) {
       return Long.valueOf(literal);
     }
     if (NUMBER.matcher(literal).matches()) {

@@ -31,8 +31,9 @@ final class Round {
     this.learner = learner;
   }
 
-  /** Restores the learner's model if a step fails. */
+  /** Restores the learner's model if a step fails, unless the round has deleted that model. */
   RoundResult runSteps() throws IOException {
+    boolean hadDeployment = deployments.hasFile();
     try {
       Assignment assignment = checkInToCurrentTask();
       // Any reply to the check-in can have withdrawn the model, also one whose download has failed.
@@ -42,9 +43,24 @@ final class Round {
       return assignment == null ? keepDeployedModel() : useAssignment(assignment);
     } catch (IOException | RuntimeException | Error failure) {
       String step = Problem.isLocalFailure(failure) ? "storage" : learner.getStep();
-      learner.restoreModel(failure);
+      if (hadDeployment && !deployments.hasFile()) {
+        loadInitialModel(failure);
+      } else {
+        learner.restoreModel(failure);
+      }
       reportOutcome("failure", Json.quoteString(step));
       throw failure;
+    }
+  }
+
+  /** Adds its own error to failure. */
+  private void loadInitialModel(Throwable failure) {
+    try {
+      Reference reference = client.getReference();
+      learner.setTask(client.getTask(), reference, reference.model);
+      learner.deployModel(reference.model);
+    } catch (IOException | RuntimeException secondFailure) {
+      RoundLearner.addSuppressedFailure(failure, secondFailure);
     }
   }
 

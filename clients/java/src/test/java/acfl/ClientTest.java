@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.After;
 import org.junit.BeforeClass;
@@ -295,6 +296,31 @@ public final class ClientTest {
         };
     try (var client = new Client("unreadable-corpus", getStateDirectory(), new Options(NODE_URL))) {
       assertEquals(failure, assertThrows(UncheckedIOException.class, () -> client.runRound(learner)));
+    }
+  }
+
+  @Test
+  public void failureAfterAWithdrawalLoadsTheInitialModel() throws IOException {
+    var isWithdrawn = new AtomicBoolean();
+    var learner =
+        new Bf16Learner() {
+          @Override
+          public int trainModel(Object clientConfig) {
+            // A reply with Acfl-Withdrawn has this effect.
+            if (isWithdrawn.get()) {
+              new StoredFile(getStateDirectory().resolve("deployed.acfl")).deleteFile();
+              throw new IllegalStateException("injected");
+            }
+            return super.trainModel(clientConfig);
+          }
+        };
+    learner.target = 100;
+    try (Client client = openClient(NODE_URL)) {
+      client.runRound(learner);
+      assertTrue(learner.parameters.get("w")[0] > 1.4f);
+      isWithdrawn.set(true);
+      assertFails(IllegalStateException.class, "injected", () -> client.runRound(learner));
+      assertEquals(INITIAL_VALUE, learner.parameters.get("w")[0], 0.01f);
     }
   }
 

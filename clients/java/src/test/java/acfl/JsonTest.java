@@ -22,6 +22,9 @@ public final class JsonTest {
     assertEquals(
         Arrays.asList(9007199254740993L, -0.0025, 2.0, true, null, Map.of("a", List.of())),
         parseValue("[9007199254740993, -2.5E-3,2.0,\r\n true, null, {\"a\" : [ ]}]"));
+    assertEquals(
+        List.of(Long.MAX_VALUE, Long.MIN_VALUE, 0x1p63),
+        parseValue("[9223372036854775807, -9223372036854775808, 9223372036854775808]"));
     assertEquals("é😀\n/\"", parseValue("\"é\\ud83d\\uDE00\\n\\/\\\"\""));
     assertEquals("é\"\\\t", parseValue(Json.quoteString("é\"\\\t")));
   }
