@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/consensus/wire"
 )
 
@@ -20,6 +21,8 @@ const (
 	// Compaction waits for an excess of 1/compactionSlackDivisor of the
 	// retention, so that its cost is amortized.
 	compactionSlackDivisor = 4
+	// PurgeInterval bounds the time for which the files hold applied commands, and values that the state machine has replaced.
+	PurgeInterval = time.Hour
 )
 
 // raftStorage adds the applied membership to the store's log.
@@ -137,15 +140,14 @@ func (w *logWriter) listAppliedEntries() []*raftpb.Entry {
 	return w.listEntries(firstIndex, w.applied.Position.GetIndex())
 }
 
-// compactLog drops the oldest applied entries beyond the retention, except
+// compactLog drops the oldest applied entries beyond retention bytes, except
 // those that a reachable peer still needs.
-func (w *logWriter) compactLog() {
-	retention := w.options.LogRetentionBytes
+func (w *logWriter) compactLog(retention uint64) {
 	if w.retainedBytes <= retention+retention/compactionSlackDivisor {
 		return
 	}
 	limitIndex := w.applied.Position.Index
-	if w.retainedBytes < maxRetentionFactor*retention {
+	if w.retainedBytes < maxRetentionFactor*w.options.LogRetentionBytes {
 		w.visitLivePeers(func(_ uint64, progress tracker.Progress) {
 			if progress.State == tracker.StateReplicate {
 				limitIndex = min(limitIndex, progress.Match)
@@ -171,4 +173,26 @@ func (w *logWriter) compactLog() {
 		return
 	}
 	w.queueTask(func() error { return w.store.DeleteEntries(through) })
+}
+
+// runPurges drops the applied entries and rewrites the database in each PurgeInterval. Otherwise only later writes
+// would displace a client's erased data, which takes months in a small task.
+func (w *logWriter) runPurges() {
+	for syncutil.Sleep(w.ctx, PurgeInterval) {
+		deleted := make(chan struct{})
+		_ = w.runOnLoop(w.ctx, func() error {
+			w.compactLog(0)
+			w.queueTask(func() error {
+				close(deleted)
+				return nil
+			})
+			return nil
+		})
+		select {
+		case <-deleted:
+			// A failure ends the session through store.Failed.
+			_ = w.store.Compact(w.ctx)
+		case <-w.ctx.Done():
+		}
+	}
 }

@@ -83,6 +83,7 @@ func (s *session) runUntilStopped() error {
 	s.tasks.Go(s.promoter.runPromotion)
 	s.tasks.Go(s.auditor.runAudits)
 	s.tasks.Go(s.auditor.runScrubs)
+	s.tasks.Go(s.log.runPurges)
 	s.tasks.Go(s.reportDivergedStore)
 	s.stop(s.runLoop())
 	s.tasks.Wait()
@@ -156,7 +157,7 @@ func (s *session) handleTick() {
 	}
 	s.reconfigurer.retryJointExit()
 	s.reconfigurer.expireAnnouncement()
-	s.log.compactLog()
+	s.log.compactLog(s.options.LogRetentionBytes)
 }
 
 // processReady hands Raft's output to the outbox and the workers.

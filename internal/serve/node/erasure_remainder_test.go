@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/cluster/consensus"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // uploadDistinctSignature uploads an update of the client "alice" with losses, and returns its group and the bytes of its signature.
@@ -67,18 +67,32 @@ func TestErasedSignatureLeavesTheBlobFilesWithinAMinute(t *testing.T) {
 	})
 }
 
+// The restart moves the first loss into a table. The second is only in the write-ahead log.
 func TestErasedLossesLeaveTheLedgerFiles(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		c.openTrial()
-		report, loss := buildReport(c.checkInEvaluator(10)), 0.87654321
-		report.ServedLoss = &loss
-		require.NoError(c, c.getCoordinator(1).ReportEvaluation(c.ctx, formatEvaluatorID(10), report))
-		require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, formatEvaluatorID(10)))
+		losses := []float64{0.87654321, 0.76543219}
+		encodeLoss := func(loss float64) []byte { return tensor.AliasFloats([]float32{float32(loss)}) }
+		for index, loss := range losses {
+			if index > 0 {
+				c.stopNodes()
+				c.startNodes()
+			}
+			report := buildReport(c.checkInEvaluator(10 + index))
+			report.ServedLoss = &loss
+			require.NoError(c, c.getCoordinator(1).ReportEvaluation(c.ctx, formatEvaluatorID(10+index), report))
+			require.True(c, len(c.findFiles(ledgerDirectory, encodeLoss(loss))) > 0, "no file holds the loss %g before the erasure", loss)
+		}
+		for index := range losses {
+			require.NoError(c, c.getCoordinator(1).EraseClient(c.ctx, formatEvaluatorID(10+index)))
+		}
 		for range ledger.RetainedVersionCount {
 			c.flushEpoch(1)
 		}
-		time.Sleep(2 * time.Minute)
-		paths := c.findFiles(ledgerDirectory, tensor.AliasFloats([]float32{float32(loss)}))
-		require.True(xfail.Mark(c), len(paths) == 0, "the files %v hold a loss of the erased client", paths)
+		time.Sleep(consensus.PurgeInterval)
+		for _, loss := range losses {
+			c.expectAbsentFromFiles(ledgerDirectory, encodeLoss(loss))
+		}
+		c.contributeUpdate(1, 0, 0)
 	})
 }

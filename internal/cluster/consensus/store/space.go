@@ -6,8 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// MaxWALBytes is the space that the write-ahead logs take soon after each Open, however little is written.
-// Pebble keeps maxMemTableCount+1 of them for reuse beside the current one, and preallocates 110% of a memtable for each.
+// MaxWALBytes bounds the space of the write-ahead logs: one for each memtable, the next, and one that awaits its deletion.
+// Pebble preallocates 110% of a memtable for each.
 const MaxWALBytes = (maxMemTableCount + 2) * memTableBytes * 11 / 10
 
 // CountWALBytes returns a lower bound of the part of MaxWALBytes that the store in directory already takes.
