@@ -3,6 +3,7 @@ package simulate
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/client"
@@ -70,6 +71,8 @@ func TestClusterDiscountsNegatedDeltas(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 1, Configure: func(c *config.Config) {
 		// This damping makes the step proportional to the weight, and keeps the model near the initial one.
 		c.Grouping.StepDamping, c.Grouping.InitialSeeds, c.Grouping.MinReleaseClients = 1000, 1, 1
+		// Each release adapts the step, so only the flushes may end an epoch.
+		c.EpochInterval.Duration = time.Hour
 	}})
 	backend := require.Value(ConnectCluster(t.Context(), w, ClusterOptions{Endpoints: cluster.GetEndpoints(), Encoding: api.EncodingF32}))
 	defer backend.Close()
