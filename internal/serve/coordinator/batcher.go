@@ -73,7 +73,7 @@ func (c *Coordinator) extendBatch(batch ...*pendingAccept) []*pendingAccept {
 }
 
 func (c *Coordinator) proposeBatch(ctx context.Context, batch []*pendingAccept) {
-	ctx, cancel := context.WithTimeout(ctx, c.Transport.ScaleTimeout(requestTimeout))
+	ctx, cancel := context.WithTimeout(ctx, c.getRequestTimeout())
 	defer cancel()
 	accepts := make([]*ledgerpb.Accept, len(batch))
 	for index, pending := range batch {

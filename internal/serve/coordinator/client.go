@@ -106,7 +106,7 @@ func (c *Coordinator) proposeErasure(ctx context.Context, clientKey []byte) erro
 }
 
 func (c *Coordinator) changeClient(ctx context.Context, change *ledgerpb.ChangeClient) error {
-	ctx, cancel := context.WithTimeout(ctx, c.Transport.ScaleTimeout(requestTimeout))
+	ctx, cancel := context.WithTimeout(ctx, c.getRequestTimeout())
 	defer cancel()
 	if _, err := c.readView(ctx); err != nil {
 		return err

@@ -32,6 +32,10 @@ import (
 const (
 	// requestTimeout bounds a client's request once its body has arrived. It outlasts an election.
 	requestTimeout = 5 * time.Second
+	// An upload waits for a sync in progress and for its own, of its fragments and then of the log, and may be fenced once.
+	syncsPerRequest = 8
+	// maxSlowDiskTimeout is half the attempt timeout of the client libraries.
+	maxSlowDiskTimeout = 30 * time.Second
 	// operatorTimeout bounds the time in which an operator's request makes no progress.
 	operatorTimeout = 2 * time.Minute
 )

@@ -45,7 +45,7 @@ func (c *Coordinator) AddTask(ctx context.Context, name string) (_ *ledgerpb.Nam
 
 // DeleteTask removes a named task from the ledger.
 func (c *Coordinator) DeleteTask(ctx context.Context, deletion *ledgerpb.DeleteTask) error {
-	ctx, cancel := context.WithTimeout(ctx, c.Transport.ScaleTimeout(requestTimeout))
+	ctx, cancel := context.WithTimeout(ctx, c.getRequestTimeout())
 	defer cancel()
 	_, err := c.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_DeleteTask{DeleteTask: deletion}})
 	return err

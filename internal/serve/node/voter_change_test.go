@@ -13,6 +13,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/cluster/ledger"
+	"github.com/acfl/acfl/internal/serve/coordinator"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -71,21 +72,11 @@ func (c *testCluster) changeVotersUnderLoad(change voterChange) (voters []uint64
 	ctx, cancel := context.WithCancel(c.ctx)
 	var requests sync.WaitGroup
 	var receiptCount atomic.Uint64
-	coordinator, removedID := c.getCoordinator(1), change.voterCount-change.isolatedCount
+	ingress, removedID := c.getCoordinator(1), change.voterCount-change.isolatedCount
 	requests.Go(func() {
 		for index := 0; ctx.Err() == nil; index++ {
 			requests.Go(func() {
-				clientID := fmt.Sprint("client", index)
-				reply, err := coordinator.CheckIn(ctx, api.CheckInRequest{
-					ClientID: clientID, TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(index%2, -1),
-				})
-				if err == nil {
-					_, err = coordinator.Upload(ctx, api.UploadRequest{
-						ClientID: clientID, Sequence: 1, Ticket: reply.Ticket, ExampleCount: 1,
-						Body: encodeBody(index%2, index%testParameterCount),
-					})
-				}
-				if err == nil {
+				if c.tryContribution(ctx, ingress, index) == nil {
 					receiptCount.Add(1)
 				}
 			})
@@ -99,9 +90,9 @@ func (c *testCluster) changeVotersUnderLoad(change voterChange) (voters []uint64
 		options.NodeID, options.PeerListenAddress, options.Network, options.FS = id, host+":1", c.network.GetHost(host), vfs.NewMem()
 		c.options[id] = options
 		c.startNode(id)
-		require.NoError(c, coordinator.AddMember(ctx, api.Member{NodeID: id, PeerAddress: options.PeerListenAddress}))
+		require.NoError(c, ingress.AddMember(ctx, api.Member{NodeID: id, PeerAddress: options.PeerListenAddress}))
 	} else {
-		requests.Go(func() { _ = coordinator.RemoveMember(ctx, removedID) })
+		requests.Go(func() { _ = ingress.RemoveMember(ctx, removedID) })
 	}
 	if change.healDelay > 0 {
 		time.AfterFunc(change.healDelay, c.network.Heal)
@@ -124,4 +115,18 @@ func (c *testCluster) changeVotersUnderLoad(change voterChange) (voters []uint64
 	c.network.Heal()
 	c.network.SetDelay(0, 0)
 	return voters, receiptCount.Load()
+}
+
+// tryContribution checks in a new client and uploads its update, whose community and marker follow from index.
+func (c *testCluster) tryContribution(ctx context.Context, ingress *coordinator.Coordinator, index int) error {
+	clientID := fmt.Sprint("client", index)
+	reply, err := ingress.CheckIn(ctx, api.CheckInRequest{
+		ClientID: clientID, TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(index%2, -1),
+	})
+	if err == nil {
+		_, err = ingress.Upload(ctx, api.UploadRequest{
+			ClientID: clientID, Sequence: 1, Ticket: reply.Ticket, ExampleCount: 1, Body: encodeBody(index%2, index%testParameterCount),
+		})
+	}
+	return err
 }
