@@ -7,14 +7,19 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/acfl/acfl/internal/cluster/transport"
 	"github.com/acfl/acfl/internal/storage/catalog"
+	"github.com/acfl/acfl/internal/storage/payload"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-func addCoordinator(tasks *TaskSet) *Coordinator {
+func addCoordinator(t *testing.T, tasks *TaskSet) *Coordinator {
 	peers := require.Value(transport.New(transport.Options{ClusterID: "test", NodeID: 1}))
-	c := &Coordinator{Options: Options{Tasks: tasks, Transport: peers}, queue: newRequestQueue()}
+	payloads := require.Value(payload.Open(payload.Options{FS: vfs.NewMem(), Directory: "/payloads", Transport: peers, NodeID: 1}))
+	t.Cleanup(func() { require.NoError(t, payloads.Close()) })
+	c := &Coordinator{Options: Options{Tasks: tasks, Transport: peers, Payloads: payloads}, queue: newRequestQueue()}
 	c.quorum.Store(new(context.Background()))
 	tasks.coordinators.Store(c, nil)
 	return c
@@ -23,7 +28,7 @@ func addCoordinator(tasks *TaskSet) *Coordinator {
 func TestFloodIsQueuedOnlyWhileAnotherTaskIsActive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var tasks TaskSet
-		flooded, quiet := addCoordinator(&tasks), addCoordinator(&tasks)
+		flooded, quiet := addCoordinator(t, &tasks), addCoordinator(t, &tasks)
 		maxLoad := flooded.queue.maxLoad
 		// Each request executes for a second.
 		expectExecuting := func(c *Coordinator, requestCount, expectedCount int64) *atomic.Int64 {
@@ -60,7 +65,7 @@ func TestFloodIsQueuedOnlyWhileAnotherTaskIsActive(t *testing.T) {
 
 func TestRequestsOfAnEndedTaskLimitNoOtherTask(t *testing.T) {
 	var tasks TaskSet
-	current, former := addCoordinator(&tasks), addCoordinator(&tasks)
+	current, former := addCoordinator(t, &tasks), addCoordinator(t, &tasks)
 	for _, isEnded := range []bool{true, false} {
 		_, end := former.beginRequest(t.Context(), nil)
 		refusal := former.checkNotEnded(&catalog.State{Settings: catalog.Settings{Ended: isEnded}})
