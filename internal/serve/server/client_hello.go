@@ -1,9 +1,6 @@
 package server
 
 import (
-	"errors"
-	"net"
-	"syscall"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -18,15 +15,6 @@ const (
 	helloFixedBytes                    = 5 + 4 + 2 + 32
 	serverNameExtension, alpnExtension = 0, 16
 )
-
-// classifyConnection reads the start of connection. It returns a connection that repeats those bytes, and their class.
-func classifyConnection(connection net.Conn) (_ net.Conn, class string) {
-	hello := make([]byte, helloBytes)
-	// The handshake reports any failure, and sets its own deadline.
-	_ = connection.SetReadDeadline(time.Now().Add(helloTimeout))
-	count, _ := connection.Read(hello)
-	return &replayingConnection{connection, hello[:count]}, parseHelloClass(hello[:count])
-}
 
 // parseHelloClass returns the server name and ALPN extensions that are complete in a prefix of a ClientHello.
 // crypto/tls would parse them at several times the cost of the rest of a shed connection.
@@ -45,33 +33,3 @@ func parseHelloClass(hello cryptobyte.String) string {
 	}
 	return string(serverName) + string(protocols)
 }
-
-// isClosedByClient reports whether the input of a result of classifyConnection has ended. It consumes no input.
-func isClosedByClient(connection net.Conn) (isClosed bool) {
-	socket, ok := connection.(*replayingConnection).Conn.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	raw, err := socket.SyscallConn()
-	return err != nil || raw.Control(func(descriptor uintptr) {
-		count, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-		isClosed = count == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
-	}) != nil || isClosed
-}
-
-// replayingConnection returns prefix before the input of Conn.
-type replayingConnection struct {
-	net.Conn
-	prefix []byte
-}
-
-func (c *replayingConnection) Read(buffer []byte) (int, error) {
-	if len(c.prefix) == 0 {
-		return c.Conn.Read(buffer)
-	}
-	count := copy(buffer, c.prefix)
-	c.prefix = c.prefix[count:]
-	return count, nil
-}
-
-func (c *replayingConnection) CloseWrite() error { return closeWrite(c.Conn) }

@@ -17,6 +17,8 @@ const (
 	maxHandshakeInterval = 20 * time.Millisecond
 	// maxHandshakeWait is just below the client libraries' connection timeout, so that they retry as seldom as possible.
 	maxHandshakeWait = 9 * time.Second
+	// maxAcceptBatchLength lets handshakes start even if connections arrive faster than they can be accepted.
+	maxAcceptBatchLength = 1024
 )
 
 // areProcessorsBusy reports whether the goroutines that wait for a processor exceed maxRunQueueLength for each.
@@ -29,7 +31,7 @@ func areProcessorsBusy() bool {
 // handshakeQueue gives TLS handshakes the processor time that consensus and the admitted requests leave.
 //
 // A handshake costs a quarter of a small check-in, so a node that refused only requests would spend an overload on
-// handshakes. While the processors are busy, a new connection therefore waits here, without a goroutine or a TLS state.
+// handshakes. While the processors are busy, a new connection therefore waits here, as a bare file descriptor.
 // The queue is a listener that returns the newest, whose caller is surely still waiting. The oldest is closed.
 //
 // The client of a closed connection opens another, which displaces the next from a full queue. Those retries took a
@@ -38,112 +40,111 @@ func areProcessorsBusy() bool {
 // Connections that ask for the same server name and protocols form a class, and the classes take turns. A small one,
 // such as the CLI's or that of a health probe, therefore never waits for the phones. journal/overload.md has the figures.
 type handshakeQueue struct {
-	// source is the listener whose connections pass through the queue.
-	source       net.Listener
+	source       socketSource
 	getMaxLength func() int
 	isBusy       func() bool
 	recordShed   func()
 
-	mutex   sync.Mutex
-	changed sync.Cond
+	mutex sync.Mutex
 	// waiters has the connections of each class, the oldest first. turns has the same classes, the next to be served first.
-	waiters  map[string][]waitingConnection
-	turns    []string
-	length   int
-	isClosed bool
+	waiters map[string][]waitingConnection
+	turns   []string
+	length  int
+	// unclassified has the further connections whose ClientHello has not arrived, the oldest first.
+	unclassified []waitingConnection
+	hello        [helloBytes]byte
 }
 
 type waitingConnection struct {
-	net.Conn
+	acceptedSocket
 	arrivalTime time.Time
+	// peekAge is the time from arrivalTime to the next attempt to classify it.
+	peekAge time.Duration
 }
 
-func newHandshakeQueue(source net.Listener, getMaxLength func() int, isBusy func() bool, recordShed func()) *handshakeQueue {
-	q := &handshakeQueue{
+func newHandshakeQueue(source socketSource, getMaxLength func() int, isBusy func() bool, recordShed func()) *handshakeQueue {
+	return &handshakeQueue{
 		source: source, getMaxLength: getMaxLength, isBusy: isBusy, recordShed: recordShed, waiters: map[string][]waitingConnection{},
 	}
-	q.changed.L = &q.mutex
-	return q
 }
 
-// queueBypass is the listener for the connections of a queue's source that need not wait. It adds the others to the queue.
-type queueBypass struct {
-	net.Listener
-	queue *handshakeQueue
-}
-
-func (q *handshakeQueue) getBypass() net.Listener { return queueBypass{q.source, q} }
-
-func (b queueBypass) Accept() (net.Conn, error) {
-	for {
-		connection, err := b.Listener.Accept()
-		if err != nil || b.queue.isEmpty() && !b.queue.isBusy() {
-			return connection, err
-		}
-		go func() { b.queue.addConnection(classifyConnection(connection)) }()
+// Accept returns the next connection once a processor is free. The goroutine that serves it counts towards isBusy at once.
+func (q *handshakeQueue) Accept() (net.Conn, error) {
+	for startTime := time.Now(); q.isBusy() && time.Since(startTime) < maxHandshakeInterval; time.Sleep(processorPollInterval) {
+		q.acceptBacklog()
 	}
+	if !q.isEmpty() {
+		q.acceptBacklog()
+	}
+	for socket := q.takeSocket(); socket != nil; socket = q.takeSocket() {
+		if connection := socket.openConnection(); connection != nil {
+			return connection, nil
+		}
+		q.recordShed()
+	}
+	return q.source.Accept()
 }
 
 func (q *handshakeQueue) isEmpty() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.length == 0
+	return q.length+len(q.unclassified) == 0
 }
 
-func (q *handshakeQueue) addConnection(connection net.Conn, class string) {
+// acceptBacklog moves the kernel's backlog into the queue.
+func (q *handshakeQueue) acceptBacklog() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isClosed {
-		connection.Close()
+	now, maxLength := time.Now(), q.getMaxLength()
+	earlier := q.unclassified
+	q.unclassified = earlier[:0]
+	for _, connection := range earlier {
+		q.addConnection(connection, now, maxLength)
+	}
+	for range maxAcceptBatchLength {
+		socket := q.source.acceptSocket()
+		if socket == nil {
+			break
+		}
+		q.addConnection(waitingConnection{socket, now, 0}, now, maxLength)
+		for q.length > 0 && q.length+len(q.unclassified) > maxLength {
+			q.shedOldest(slices.MaxFunc(q.turns, func(left, right string) int { return len(q.waiters[left]) - len(q.waiters[right]) }))
+		}
+	}
+}
+
+// addConnection requires mutex.
+func (q *handshakeQueue) addConnection(connection waitingConnection, now time.Time, maxLength int) {
+	age, byteCount := now.Sub(connection.arrivalTime), 0
+	if age >= connection.peekAge {
+		byteCount, connection.peekAge = connection.peekInput(q.hello[:]), min(max(2*age, processorPollInterval), helloTimeout)
+	}
+	if byteCount == 0 && age < helloTimeout && len(q.unclassified) < maxLength/2 {
+		q.unclassified = append(q.unclassified, connection)
 		return
 	}
+	class := parseHelloClass(q.hello[:byteCount])
 	if len(q.waiters[class]) == 0 {
 		q.turns = append(q.turns, class)
 	}
-	q.waiters[class] = append(q.waiters[class], waitingConnection{connection, time.Now()})
+	q.waiters[class] = append(q.waiters[class], connection)
 	q.length++
-	for maxLength := q.getMaxLength(); q.length > maxLength; {
-		q.shedOldest(slices.MaxFunc(q.turns, func(left, right string) int { return len(q.waiters[left]) - len(q.waiters[right]) }))
-	}
-	q.changed.Signal()
 }
 
-// Accept returns the next connection once a processor is free. The goroutine that serves it counts towards isBusy at once.
-func (q *handshakeQueue) Accept() (net.Conn, error) {
-	for {
-		q.mutex.Lock()
-		for q.length == 0 && !q.isClosed {
-			q.changed.Wait()
-		}
-		isClosed := q.isClosed
-		q.mutex.Unlock()
-		if isClosed {
-			return nil, net.ErrClosed
-		}
-		for startTime := time.Now(); q.isBusy() && time.Since(startTime) < maxHandshakeInterval; {
-			time.Sleep(processorPollInterval)
-		}
-		for connection := q.takeConnection(); connection != nil; connection = q.takeConnection() {
-			if !isClosedByClient(connection) {
-				return connection, nil
-			}
-			connection.Close()
-			q.recordShed()
-		}
-	}
-}
-
-// takeConnection sheds the expired connections, and returns the next of the others, or nil.
-func (q *handshakeQueue) takeConnection() net.Conn {
+// takeSocket sheds the expired connections, and returns the next of the others, or nil.
+func (q *handshakeQueue) takeSocket() (socket acceptedSocket) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.shedEarlierThan(time.Now().Add(-maxHandshakeWait))
-	if q.length == 0 {
-		return nil
+	if q.length > 0 {
+		class := q.turns[0]
+		q.turns = append(q.turns[1:], class)
+		return q.removeWaiter(class, len(q.waiters[class])-1)
 	}
-	class := q.turns[0]
-	q.turns = append(q.turns[1:], class)
-	return q.removeWaiter(class, len(q.waiters[class])-1)
+	if len(q.unclassified) > 0 {
+		socket, q.unclassified = q.unclassified[0].acceptedSocket, q.unclassified[1:]
+	}
+	return socket
 }
 
 // shedEarlierThan, shedOldest and removeWaiter require mutex.
@@ -156,15 +157,14 @@ func (q *handshakeQueue) shedEarlierThan(minArrivalTime time.Time) {
 }
 
 func (q *handshakeQueue) shedOldest(class string) {
-	q.removeWaiter(class, 0).Close()
+	q.removeWaiter(class, 0).closeSocket()
 	q.recordShed()
 }
 
 // removeWaiter takes the first or the last index of the class.
-func (q *handshakeQueue) removeWaiter(class string, index int) net.Conn {
+func (q *handshakeQueue) removeWaiter(class string, index int) acceptedSocket {
 	waiters := q.waiters[class]
-	connection := waiters[index].Conn
-	waiters[index].Conn = nil
+	socket := waiters[index].acceptedSocket
 	q.length--
 	switch {
 	case len(waiters) == 1:
@@ -175,17 +175,16 @@ func (q *handshakeQueue) removeWaiter(class string, index int) net.Conn {
 	default:
 		q.waiters[class] = waiters[:index]
 	}
-	return connection
+	return socket
 }
 
-// Close closes the waiting connections, but not the source.
+// Close closes the source and the waiting connections.
 func (q *handshakeQueue) Close() error {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.isClosed = true
-	q.shedEarlierThan(time.Now().Add(time.Second))
-	q.changed.Signal()
-	return nil
+	err := q.source.Close()
+	for socket := q.takeSocket(); socket != nil; socket = q.takeSocket() {
+		socket.closeSocket()
+	}
+	return err
 }
 
 func (q *handshakeQueue) Addr() net.Addr { return q.source.Addr() }

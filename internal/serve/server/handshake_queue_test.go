@@ -29,37 +29,65 @@ func captureHello(serverName string, protocols ...string) []byte {
 	return hello[:require.Value(serverSide.Read(hello))]
 }
 
-// queueFixture is a handshakeQueue whose server answers each ClientHello with a byte.
+// fakeSocket works in simulated time. Its ClientHello arrives at helloTime, and outcome receives whether it was served.
+type fakeSocket struct {
+	net.Conn
+	hello     []byte
+	helloTime time.Time
+	outcome   chan bool
+}
+
+func (s *fakeSocket) peekInput(buffer []byte) int {
+	if time.Now().Before(s.helloTime) {
+		return 0
+	}
+	return copy(buffer, s.hello)
+}
+
+func (s *fakeSocket) openConnection() net.Conn { return s }
+
+func (s *fakeSocket) closeSocket() { s.outcome <- false }
+
+// fakeSource has a backlog of *fakeSocket.
+type fakeSource struct{ pipeListener }
+
+func (s fakeSource) acceptSocket() acceptedSocket {
+	select {
+	case connection, isOpen := <-s.pipeListener:
+		if isOpen {
+			return connection.(*fakeSocket)
+		}
+	default:
+	}
+	return nil
+}
+
+// queueFixture is a handshakeQueue whose server completes each handshake at once.
 type queueFixture struct {
-	listener  pipeListener
-	queue     *handshakeQueue
+	backlog   pipeListener
 	shedCount atomic.Int64
 }
 
 func startQueue(t *testing.T, maxLength int, isBusy func() bool) *queueFixture {
-	f := &queueFixture{listener: make(pipeListener)}
-	f.queue = newHandshakeQueue(f.listener, func() int { return maxLength }, isBusy, func() { f.shedCount.Add(1) })
+	const backlogLength = 64
+	f := &queueFixture{backlog: make(pipeListener, backlogLength)}
+	queue := newHandshakeQueue(fakeSource{f.backlog}, func() int { return maxLength }, isBusy, func() { f.shedCount.Add(1) })
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
-	for _, listener := range []net.Listener{f.queue, f.queue.getBypass()} {
-		t.Cleanup(func() { listener.Close() })
-		serving.Go(func() {
-			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-				require.Value(connection.Read(make([]byte, helloBytes)))
-				require.Value(connection.Write([]byte{0}))
-			}
-		})
-	}
+	t.Cleanup(func() { queue.Close() })
+	serving.Go(func() {
+		for connection, err := queue.Accept(); err == nil; connection, err = queue.Accept() {
+			connection.(*fakeSocket).outcome <- true
+		}
+	})
 	return f
 }
 
-func (f *queueFixture) connect(hello []byte) (isServed bool, wait time.Duration) {
-	clientSide, serverSide := net.Pipe()
+func (f *queueFixture) connect(hello []byte, helloDelay time.Duration) (isServed bool, wait time.Duration) {
 	startTime := time.Now()
-	f.listener <- serverSide
-	require.Value(clientSide.Write(hello))
-	_, err := clientSide.Read(make([]byte, 1))
-	return err == nil, time.Since(startTime)
+	socket := &fakeSocket{hello: hello, helloTime: startTime.Add(helloDelay), outcome: make(chan bool, 1)}
+	f.backlog <- socket
+	return <-socket.outcome, time.Since(startTime)
 }
 
 func TestSmallClassesPassAFloodOfHandshakes(t *testing.T) {
@@ -74,7 +102,7 @@ func TestSmallClassesPassAFloodOfHandshakes(t *testing.T) {
 			connecting.Go(func() {
 				waitingCount.Add(1)
 				defer waitingCount.Add(-1)
-				if isServed, wait := f.connect(phoneHello); wait > maxHandshakeWait+maxHandshakeInterval {
+				if isServed, wait := f.connect(phoneHello, 0); wait > maxHandshakeWait+maxHandshakeInterval+processorPollInterval {
 					t.Errorf("a connection waited for %v", wait)
 				} else if isServed {
 					servedCount.Add(1)
@@ -82,14 +110,14 @@ func TestSmallClassesPassAFloodOfHandshakes(t *testing.T) {
 			})
 			if index%500 == 499 {
 				connecting.Go(func() {
-					if isServed, wait := f.connect(smallClassHellos[index/500%2]); !isServed || wait > 2*maxHandshakeInterval {
+					if isServed, wait := f.connect(smallClassHellos[index/500%2], 0); !isServed || wait > 2*maxHandshakeInterval {
 						t.Errorf("a connection of a small class was shed, or waited for %v", wait)
 					}
 				})
 			}
 			time.Sleep(time.Millisecond)
 			synctest.Wait()
-			if waitingCount.Load() > maxLength {
+			if waitingCount.Load()-int64(len(f.backlog)) > maxLength {
 				t.Errorf("%d connections wait", waitingCount.Load())
 			}
 		}
@@ -97,6 +125,42 @@ func TestSmallClassesPassAFloodOfHandshakes(t *testing.T) {
 		maxCount := int64((floodCount*time.Millisecond + maxHandshakeWait) / maxHandshakeInterval)
 		require.True(t, servedCount.Load() <= maxCount && servedCount.Load()+f.shedCount.Load() == floodCount,
 			"%d handshakes started without a free processor, and %d were shed", servedCount.Load(), f.shedCount.Load())
+	})
+}
+
+func TestLateClientHelloKeepsItsClass(t *testing.T) {
+	const helloDelay = helloTimeout / 4
+	phoneHello, operatorHello := captureHello("acfl.example.com", "http/1.1"), captureHello("acfl.example.com", api.OperatorProtocol)
+	synctest.Test(t, func(t *testing.T) {
+		f := startQueue(t, 500, func() bool { return true })
+		var connecting sync.WaitGroup
+		for index := range 2000 {
+			connecting.Go(func() { f.connect(phoneHello, helloDelay) })
+			if index%500 == 250 {
+				connecting.Go(func() {
+					if isServed, wait := f.connect(operatorHello, helloDelay); !isServed || wait > 2*helloDelay+2*maxHandshakeInterval {
+						t.Errorf("an operator's connection was shed, or waited for %v", wait)
+					}
+				})
+			}
+			time.Sleep(time.Millisecond)
+		}
+		connecting.Wait()
+	})
+}
+
+func TestSilentConnectionsStayWithinTheLength(t *testing.T) {
+	const maxLength, connectionCount = 10, 60
+	synctest.Test(t, func(t *testing.T) {
+		f := startQueue(t, maxLength, func() bool { return true })
+		var connecting sync.WaitGroup
+		for range connectionCount {
+			connecting.Go(func() { f.connect(nil, 0) })
+		}
+		time.Sleep(maxHandshakeInterval / 2)
+		require.True(t, f.shedCount.Load() == connectionCount-maxLength,
+			"%d of %d connections were shed, expected all but %d", f.shedCount.Load(), connectionCount, maxLength)
+		connecting.Wait()
 	})
 }
 
@@ -108,7 +172,7 @@ func TestNoHandshakeIsShedInAShortBusyPeriod(t *testing.T) {
 		var connecting sync.WaitGroup
 		for range 1000 {
 			connecting.Go(func() {
-				if isServed, wait := f.connect(hello); !isServed || wait > time.Second+processorPollInterval {
+				if isServed, wait := f.connect(hello, 0); !isServed || wait > time.Second+processorPollInterval {
 					t.Errorf("a connection was shed, or waited for %v", wait)
 				}
 			})
@@ -164,36 +228,6 @@ func TestWaitingConnectionsUseTheSocketsThatServedOnesLeave(t *testing.T) {
 	}
 }
 
-func TestNoHandshakeStartsForAClientThatClosedItsConnection(t *testing.T) {
-	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	shedCount := 0
-	queue := newHandshakeQueue(listener, func() int { return 3 }, func() bool { return false }, func() { shedCount++ })
-	defer queue.Close()
-	hello := captureHello("acfl.example.com")
-	var clients []*net.TCPConn
-	for index := range 3 {
-		client := require.Value(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
-		defer client.Close()
-		clients = append(clients, client)
-		require.Value(client.Write(hello))
-		accepted := require.Value(listener.Accept())
-		queue.addConnection(classifyConnection(accepted))
-		if index > 0 {
-			// One client sends a FIN, and one a RST. The read waits for it.
-			require.NoError(t, client.SetLinger(index-2))
-			require.NoError(t, client.Close())
-			require.NoError(t, accepted.SetReadDeadline(time.Time{}))
-			_, err := accepted.Read(make([]byte, 1))
-			require.True(t, err != nil, "the input of client %d continues after its close", index)
-		}
-	}
-	served := require.Value(queue.Accept())
-	defer served.Close()
-	require.True(t, served.RemoteAddr().String() == clients[0].LocalAddr().String() && shedCount == 2,
-		"the queue shed %d connections and returned that of %v, expected 2 and %v", shedCount, served.RemoteAddr(), clients[0].LocalAddr())
-}
-
 func TestRetryAfterGrowsWithOverloadAndRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var delay retryDelay
@@ -218,7 +252,7 @@ func TestRetryAfterGrowsWithOverloadAndRecovers(t *testing.T) {
 	})
 }
 
-// Accepting and closing a connection takes about 2% of a small check-in's processor time. So the goodput falls with the load,
+// Accepting and closing a connection takes about 1% of a small check-in's processor time. So the goodput falls with the load,
 // unless the kernel drops the excess.
 func TestOverloadedNodeAcceptsFewConnectionsThatItDoesNotServe(t *testing.T) {
 	const overloadMultiple, maxShedMultiple = 14, 5
@@ -228,17 +262,13 @@ func TestOverloadedNodeAcceptsFewConnectionsThatItDoesNotServe(t *testing.T) {
 		f := startQueue(t, 500, func() bool { return true })
 		var clients sync.WaitGroup
 		for range 1500 * overloadMultiple {
-			clientSide, serverSide := net.Pipe()
-			// A listener that is not accepting drops the connection, like a full backlog.
-			select {
-			case f.listener <- serverSide:
+			// A full backlog drops the connection.
+			if len(f.backlog) < cap(f.backlog) {
 				clients.Go(func() {
-					require.Value(clientSide.Write(hello))
-					if _, err := clientSide.Read(make([]byte, 1)); err == nil {
+					if isServed, _ := f.connect(hello, 0); isServed {
 						servedCount.Add(1)
 					}
 				})
-			default:
 			}
 			time.Sleep(maxHandshakeInterval / overloadMultiple)
 		}

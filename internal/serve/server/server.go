@@ -27,7 +27,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -225,19 +224,19 @@ func (s *Server) SetTasks(tasks TaskSet) {
 
 // Serve accepts connections from listener. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
-	if s.options.TLS == nil {
+	tcpListener, isTCP := listener.(*net.TCPListener)
+	if s.options.TLS == nil || !isTCP {
 		return s.serveListener(listener)
 	}
+	source, err := newTCPSource(tcpListener)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	getMaxLength := func() int { return max(1, s.options.MaxSocketCount-s.connections.open.Len()) }
-	queue := newHandshakeQueue(listener, getMaxLength, s.options.isBusy, func() {
+	return s.serveListener(newHandshakeQueue(source, getMaxLength, s.options.isBusy, func() {
 		s.metrics.shedHandshakes.Inc()
 		s.retryDelay.recordRefusal()
-	})
-	var serving sync.WaitGroup
-	defer serving.Wait()
-	defer queue.Close()
-	serving.Go(func() { _ = s.serveListener(queue) }) // It fails only once the queue is closed.
-	return s.serveListener(queue.getBypass())
+	}))
 }
 
 func (s *Server) serveListener(listener net.Listener) error {
