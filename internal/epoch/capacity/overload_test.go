@@ -14,7 +14,7 @@ import (
 type clusterModel struct {
 	// getOfferedRate returns the phones that begin a round in a second.
 	getOfferedRate func(second int) float64
-	// isPaced makes the phones obey deferrals. Otherwise they train without an invitation, and retry a refused check-in.
+	// isPaced makes the phones obey deferrals. Otherwise the deferred ones train too, and retry a refused check-in.
 	isPaced bool
 	// getResources returns the uploads a second that saturate the links, and the updates that the disks have room for.
 	getResources func(second int) (linkRate, updateCapacity float64)
@@ -60,12 +60,13 @@ func (m clusterModel) simulateCluster(secondCount int) []clusterSecond {
 		latencyTicks, maxQueueSeconds = ticksPerSecond, 2
 		// A refused request returns after retrySeconds. A phone abandons a check-in after abandonSeconds.
 		retrySeconds, abandonSeconds = 2, 10
+		usedInvitationShare          = 0.92
 		repeatSeconds                = 20
 	)
 	random, groups, seconds := rand.New(rand.NewPCG(m.seed, 0)), newZipfGroups(), make([]clusterSecond, secondCount)
 	l, inTransit := newLimiter(time.Unix(0, 0)), make([]float64, latencyTicks)
 	var version uint64
-	var accepted, published, sealed, open, queued, waitingCheckIns, waitingUploads, workSeconds, rebuildSeconds float64
+	var accepted, published, sealed, open, queued, waitingCheckIns, waitingUploads, workSeconds, rebuildSeconds, invitedRounds float64
 	for tick := range secondCount * ticksPerSecond {
 		second, now := tick/ticksPerSecond, time.Unix(0, 0).Add(time.Duration(tick)*time.Second/ticksPerSecond)
 		linkRate, updateCapacity := m.getResources(second)
@@ -84,14 +85,17 @@ func (m clusterModel) simulateCluster(secondCount int) []clusterSecond {
 		getLimit := func() Limit { return l.computeLimit(now, uint64(accepted), uint64(accepted-published)) }
 
 		offered, room := m.getOfferedRate(second)*tickSeconds, max(0, maxQueueSeconds*linkRate-queued)
-		if m.isPaced {
-			queued += min(offered, room, getLimit().UpdatesPerSecond*tickSeconds)
-		} else {
+		invited := min(offered, room, usedInvitationShare*getLimit().UpdatesPerSecond*tickSeconds)
+		queued, offered, room, invitedRounds = queued+invited, offered-invited, room-invited, invitedRounds+invited
+		for ; invitedRounds >= 1; invitedRounds-- {
+			l.roundCount++
+		}
+		if !m.isPaced {
 			attempts := offered + waitingCheckIns*tickSeconds/retrySeconds
 			admitted := countAdmitted(min(attempts, room), func() bool {
 				isAdmitted := getLimit().EarlyPressure <= 1
 				if isAdmitted {
-					l.uninvitedCount++
+					l.roundCount++
 				}
 				return isAdmitted
 			})

@@ -36,6 +36,9 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 	if err := c.checkCheckInQuota(func(limiter *rate.Limiter) bool { return c.chargeCheckIn(limiter, request, stage) }); err != nil {
 		return api.CheckInReply{}, err
 	}
+	if stage == pacing.StageUninvited || stage == pacing.StageInvited {
+		c.Capacity.ChargeRound()
+	}
 	ctx, end := c.beginRequest(ctx, request.Body)
 	defer end()
 	state, err := c.readState(ctx)

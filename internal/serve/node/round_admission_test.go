@@ -110,3 +110,18 @@ func TestLateUploadsLimitTheRoundsOnSlowLinks(t *testing.T) {
 		})
 	}
 }
+
+func TestInvitedRoundsTakeTheRateOfTheUninvited(t *testing.T) {
+	runAfterSlowEpochs(t, func(c *smallDiskCluster) {
+		// Each check-in of an invited client passes.
+		invitation := c.sendAsk(1, 100).Invitation
+		for range 50 {
+			require.Value(c.getCoordinator(1).CheckIn(c.ctx, api.CheckInRequest{
+				ClientID: "client100", TaskID: c.task.TaskID, Encoding: api.EncodingF32, Body: encodeBody(0, -1), Invitation: invitation,
+			}))
+		}
+		c.expectCode(c.sendUninvitedCheckIn(1, "uninvited"), api.CodeOverloaded)
+		time.Sleep(3 * time.Second)
+		require.NoError(c, c.sendUninvitedCheckIn(1, "uninvited"))
+	})
+}
