@@ -120,6 +120,11 @@ def print_details(
     for label, pattern, factor in [
         ("cores", "^cpu_s$", 1),
         ("throttled share", "^throttled_s$", 1),
+        ("machine's cores", "^busy_s$", 1),
+        ("stolen cores", "^stolen_s$", 1),
+        ("disk busy share", "^disk_busy_s$", 1),
+        ("disk read MB/s", "^disk_read_bytes$", 1e-6),
+        ("disk write MB/s", "^disk_written_bytes$", 1e-6),
         ("sent MB/s", "^sent_bytes$", 1e-6),
         ("received MB/s", "^received_bytes$", 1e-6),
         ("uploads/s", 'requests_total.code="200".*upload', 1),
@@ -128,12 +133,21 @@ def print_details(
         ("reencodings/s", "payload_reencodings", 1),
         ("GC/s", "go_gc_duration_seconds_count", 1),
     ]:
+        if not any(sum_matching(rate, pattern) for rate in rates.values()):
+            continue
         print(
             f"{label:16}",
             " ".join(
                 f"{node}:{sum_matching(rate, pattern) * factor:.2f}" for node, rate in rates.items()
             ),
         )
+    free_bytes = [
+        sample["free_disk_bytes"]
+        for sample in samples
+        if begin <= sample["second"] <= end and "free_disk_bytes" in sample and "pid" in sample
+    ]
+    if free_bytes:
+        print(f"least free disk  {min(free_bytes) / 1e9:.1f} GB")
     total = collections.Counter()
     for rate in rates.values():
         total.update(rate)
