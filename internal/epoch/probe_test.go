@@ -13,9 +13,10 @@ import (
 	"github.com/acfl/acfl/internal/testutil/storetest"
 )
 
-// An epoch's transfers saturate a slow link, which then carries many bytes too. The same calls build no queue on a fast one.
+// An epoch's transfers saturate a slow link, which then carries many bytes too. On a faster link the same calls build a queue
+// that delays the echoes just as much, and on the fastest they build none. The limit is for each of four connections.
 func TestProbeFindsASaturatedSlowLink(t *testing.T) {
-	for bytesPerSecond, isSlow := range map[int]bool{1 << 20: true, 100 << 20: false} {
+	for bytesPerSecond, isSlow := range map[int]bool{1 << 20: true, 2 << 20: false, 100 << 20: false} {
 		synctest.Test(t, func(t *testing.T) {
 			download, reply := transport.Method{Name: "download", Bulk: true}, make([]byte, 64<<10)
 			c := storetest.StartCluster(t, 2, func(node *storetest.Node[*transport.Transport]) (*transport.Transport, error) {

@@ -109,6 +109,9 @@ func (in *inbound) dispatchFrame(received frame) error {
 	case kindCancel:
 		in.cancelHandler(received.callID)
 	case kindRequest:
+		if p := in.transport.getPeer(in.remote.nodeID); p != nil {
+			p.received.AddCount(len(received.body))
+		}
 		return in.startHandler(received)
 	default:
 		return fmt.Errorf("unexpected frame kind %d on an inbound connection", received.kind)

@@ -36,6 +36,14 @@ func (m *RateMeter) AddCount(count int) float64 {
 // GetRate returns the units a second.
 func (m *RateMeter) GetRate() float64 { return m.AddCount(0) }
 
+// GetReceiveRate returns the bytes a second that have recently arrived from the node from.
+func (t *Transport) GetReceiveRate(from uint64) float64 {
+	if p := t.getPeer(from); p != nil {
+		return p.received.GetRate()
+	}
+	return 0
+}
+
 // RecordClientBytes counts bytes that were sent to a client, which share the node's link with those to its peers.
 func (t *Transport) RecordClientBytes(byteCount int) {
 	t.load.AddCount(byteCount)

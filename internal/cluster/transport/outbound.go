@@ -65,6 +65,7 @@ func (o *outbound) runConnection(kind connectionKind) {
 }
 
 func (o *outbound) dispatchFrame(received frame) error {
+	o.peer.received.AddCount(len(received.body))
 	switch received.kind {
 	case kindPong:
 		o.peer.recordPong(received.callID)

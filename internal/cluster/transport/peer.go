@@ -64,6 +64,8 @@ type peer struct {
 	// requestsPerSecond is from the peer's latest ping.
 	requestsPerSecond atomic.Uint64
 	latency           latencyMeter
+	// received measures the requests and replies of the peer.
+	received RateMeter
 
 	mutex sync.Mutex
 	state peerState
