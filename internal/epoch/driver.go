@@ -49,6 +49,11 @@ func (r *Runner) Run(ctx context.Context) {
 	defer r.Memory.releaseSums(r)
 	defer r.sumCall.close()
 	defer r.advanceCall.close()
+	var prefetching sync.WaitGroup
+	defer prefetching.Wait()
+	ctx, stopPrefetches := context.WithCancel(ctx)
+	defer stopPrefetches()
+	prefetching.Go(func() { r.runPrefetches(ctx) })
 	for {
 		leadership, err := r.Ledger.Replica.WaitForLeadership(ctx)
 		if err != nil {

@@ -77,6 +77,9 @@ type Runner struct {
 	sumCall     callHandover[*epochpb.SumSliceRequest, *epochpb.SumSliceReply]
 	advanceCall callHandover[*epochpb.AdvanceSeedsRequest, *epochpb.AdvanceSeedsReply]
 
+	// prefetchedEpochs has room for the next epoch of runPrefetches.
+	prefetchedEpochs chan *sealedEpoch
+
 	// planning guards sealed. It is not a mutex because its holder may wait for a peer.
 	planning *semaphore.Weighted
 	sealed   *sealedEpoch
@@ -90,13 +93,14 @@ type Runner struct {
 func NewRunner(options Options) *Runner {
 	metrics, coreCount := promauto.With(options.Registerer), int64(max(1, runtime.GOMAXPROCS(0)/coresPerEpochCore))
 	runner := &Runner{
-		Options:        options,
-		payloadEncoder: newPayloadEncoder(),
-		arithmetic:     semaphore.NewWeighted(coreCount),
-		summing:        semaphore.NewWeighted(coreCount),
-		coreCount:      coreCount,
-		stepping:       semaphore.NewWeighted(coreCount),
-		planning:       semaphore.NewWeighted(1),
+		Options:          options,
+		payloadEncoder:   newPayloadEncoder(),
+		arithmetic:       semaphore.NewWeighted(coreCount),
+		summing:          semaphore.NewWeighted(coreCount),
+		coreCount:        coreCount,
+		stepping:         semaphore.NewWeighted(coreCount),
+		prefetchedEpochs: make(chan *sealedEpoch, 1),
+		planning:         semaphore.NewWeighted(1),
 		duration: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name:    "acfl_epoch_duration_seconds",
 			Help:    "Time from seal to publication of the epochs that this node led.",

@@ -101,7 +101,7 @@ func (r *Runner) handleSumSlice(ctx context.Context, request *epochpb.SumSliceRe
 	if err != nil {
 		return nil, err
 	}
-	sealed.assignment.Store(request.Assignment)
+	r.recordAssignment(sealed, request.Assignment)
 	if slice := sealed.cutSlices(request.Assignment)[r.NodeID]; slice != nil && sealed.findSliceSum(slice.digest) == nil {
 		sealed.setSliceSum(nil)
 		sum, err := r.sumSlice(ctx, sealed, slice)

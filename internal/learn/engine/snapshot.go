@@ -156,14 +156,19 @@ func (g *Group) interpolateBases(state *optimizer.State, bases []*aggregator.Bas
 func (g *Group) computeMeanBase(reader *vectorReader, state *optimizer.State, aggregate *aggregator.Aggregate, initialModel Vector) []float32 {
 	mean := make([]float32, len(aggregate.DeltaSum))
 	for _, base := range g.interpolateBases(state, aggregate.Bases) {
-		history := g.getHistory(state, base.Lagging)
-		model := g.Vectors[history.formatSnapshotName(base.Version)]
-		if base.Initial {
-			model = initialModel
-		} else if base.Version == history.currentVersion {
-			model = history.current
-		}
-		reader.addVector(base.Weight/aggregate.CoefficientSum, model, mean)
+		reader.addVector(base.Weight/aggregate.CoefficientSum, g.findBaseModel(state, base, initialModel), mean)
 	}
 	return mean
+}
+
+// findBaseModel takes a result of interpolateBases.
+func (g *Group) findBaseModel(state *optimizer.State, base *aggregator.Base, initialModel Vector) Vector {
+	switch history := g.getHistory(state, base.Lagging); {
+	case base.Initial:
+		return initialModel
+	case base.Version == history.currentVersion:
+		return history.current
+	default:
+		return g.Vectors[history.formatSnapshotName(base.Version)]
+	}
 }
