@@ -35,7 +35,7 @@ The fixtures' candidates are not all their served models: the checked task has a
 | `store/recycled_tail_test.go` | Stricter: a real recycled log, opened by the store |
 | `ledger/replace_test.go` | Stricter: the former expected failure accepted an unsafe fix. The fence has its own test, and the node's test has the step mode |
 | `ledger/hold_test.go` | As strict: an erasure is sealed exactly if its client has no held update, in both formats |
-| `ledger/backup_test.go` | **Weaker:** its model expects [a bug](bugs/backup-keeps-sequence-of-omitted-update.md), which now has an expected failure |
+| `ledger/backup_test.go` | **Weaker:** its model expected [a bug](bugs/backup-keeps-sequence-of-omitted-update.md), which is now fixed |
 | `consensus/membership_test.go` | The same assertion, through the renamed hook |
 | `consensus/split_vote_test.go` | Stricter: the default timeout |
 | `node/erasure_test.go` | Stricter: it also searches subdirectories |

@@ -92,7 +92,7 @@ func (l *Ledger) acceptBatch(store kv.Store, batch *ledgerpb.AcceptBatch) ([]Ver
 		}
 		decision := l.decideAccept(client, accept)
 		if decision == Accepted {
-			if err := l.recordPreviousClient(store, accept.Update); err != nil {
+			if err := l.recordPreviousClient(store, accept); err != nil {
 				return nil, err
 			}
 			client, added.Updates = l.addUpdate(store, client, accept), append(added.Updates, accept.Update)

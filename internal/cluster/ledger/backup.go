@@ -17,7 +17,7 @@ import (
 //
 //   - The catalog has every update that was accepted before the retention record.
 //   - Each client's record is that of its last update in the catalog. So a restored task accepts the resend of an omitted update,
-//     and of no other. The exception is an update whose client was erased afterwards: that record is not reverted.
+//     and of no other.
 //
 // See journal/backup-without-backlog.md.
 
@@ -41,9 +41,12 @@ func (v *View) hasPendingBackup() bool {
 	return slices.ContainsFunc(v.Control.Retentions, IsAwaitingCatalog)
 }
 
-// recordPreviousClient precedes the acceptance of update. It reads store, since an Observation lacks the receipt.
-func (l *Ledger) recordPreviousClient(store kv.Store, update *ledgerpb.Update) (err error) {
-	if l.view.hasPendingBackup() {
+// recordPreviousClient precedes the acceptance of an update. It reads store, since an Observation lacks the receipt.
+func (l *Ledger) recordPreviousClient(store kv.Store, accept *ledgerpb.Accept) (err error) {
+	if update := accept.Update; l.view.hasPendingBackup() {
+		if l.view.HasFormat6() {
+			update.Sequence = accept.Sequence
+		}
 		update.Index = l.view.Counters.Accepted + 1
 		update.PreviousClient, err = l.view.ReadClient(store, update.Client)
 	}
@@ -75,6 +78,11 @@ func (l *Ledger) assignBackupCatalogs(store kv.Store) {
 	})
 }
 
+type updateID struct {
+	client   string
+	sequence uint64
+}
+
 // ScanBackup visits the client records of the backup of retention until visit returns false, and returns its last record.
 // atSeal is the state exactly after the seal of retention.Version.
 func (v *View) ScanBackup(
@@ -86,9 +94,14 @@ func (v *View) ScanBackup(
 	}
 	// previousClients has, by the index of each omitted update, the record that it replaced.
 	previousClients := map[uint64]*ledgerpb.Client{}
+	// An erased record has no index. Format 5 omits no update whose client was erased afterwards.
+	omittedIndexes := map[updateID]uint64{}
 	err = ScanUnpublishedUpdates(atSeal, func(epoch uint64, update *ledgerpb.Update) {
 		if firstEpoch, hasOmitted := retention.FirstOmittedEpochs[update.Group]; hasOmitted && epoch >= firstEpoch {
 			previousClients[update.Index] = update.PreviousClient
+			if update.Sequence != 0 {
+				omittedIndexes[updateID{string(update.Client), update.Sequence}] = update.Index
+			}
 		}
 	})
 	if err != nil {
@@ -104,6 +117,13 @@ func (v *View) ScanBackup(
 	err = v.ScanClients(atSeal, func(entry *ledgerpb.ClientEntry) bool {
 		for previousClients[entry.Client.Index] != nil {
 			entry.Client = revertClient(entry.Client, previousClients[entry.Client.Index], &counters)
+		}
+		for client := entry.Client; ; {
+			previous := previousClients[omittedIndexes[updateID{string(entry.Key), client.Sequence}]]
+			if previous == nil {
+				break
+			}
+			client.Sequence, client.BodyDigest, client.Window = previous.Sequence, previous.BodyDigest, previous.Window
 		}
 		return proto.Size(entry.Client) == 0 || visit(entry)
 	})

@@ -6,7 +6,6 @@ import (
 	"github.com/acfl/acfl/internal/cluster/consensus/kv"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // A restored task must accept the resend of an update that its backup omits, and so must not have its sequence number.
@@ -42,5 +41,5 @@ func TestBackupOmitsSequenceOfOmittedUpdateOfErasedClient(t *testing.T) {
 		return sequence
 	}
 	require.True(t, readSequence(false) == 0, "the backup has the sequence number of an omitted update")
-	require.True(xfail.Mark(t), readSequence(true) == 0, "the backup has the sequence number of an erased client's omitted update")
+	require.True(t, readSequence(true) == 0, "the backup has the sequence number of an erased client's omitted update")
 }

@@ -94,10 +94,8 @@ func (m *backupModel) checkBackup(t *rapid.T, retention *ledgerpb.Retention) {
 		require.True(t, update.isPublished || index >= m.minCounts[retention.Id], "the backup lacks %v, which precedes it", update.receipt)
 		isListed := update.receipt.Epoch < cmp.Or(state.FirstOmittedEpochs[update.receipt.Group], state.Catalog.Version+1)
 		require.True(t, isListed == update.isPublished, "the epochs %v misstate update %v", state.FirstOmittedEpochs, update.receipt)
-		if update.isPublished || update.receipt.Index <= m.sealedErasedCounts[string(update.Client)] {
-			lastReceipts[string(update.Client)] = update.receipt
-		}
 		if update.isPublished {
+			lastReceipts[string(update.Client)] = update.receipt
 			publishedCount++
 		}
 	}

@@ -1968,6 +1968,8 @@ type Update struct {
 	// Set by the ledger while a backup awaits its catalog: the update's Client.index, and the record that it replaced.
 	Index          uint64  `protobuf:"varint,91,opt,name=index,proto3" json:"index,omitempty"`
 	PreviousClient *Client `protobuf:"bytes,92,opt,name=previous_client,json=previousClient,proto3" json:"previous_client,omitempty"`
+	// Set with them from format 6 on: the update's Client.sequence, which an erasure keeps.
+	Sequence uint64 `protobuf:"varint,140,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Set by the ledger from format 6 on: grouping.Update.GapSeconds and PreviousGroup.
 	GapSeconds    *uint32 `protobuf:"varint,220,opt,name=gap_seconds,json=gapSeconds,proto3,oneof" json:"gap_seconds,omitempty"`
 	PreviousGroup uint64  `protobuf:"varint,221,opt,name=previous_group,json=previousGroup,proto3" json:"previous_group,omitempty"`
@@ -2143,6 +2145,13 @@ func (x *Update) GetPreviousClient() *Client {
 		return x.PreviousClient
 	}
 	return nil
+}
+
+func (x *Update) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 func (x *Update) GetGapSeconds() uint32 {
@@ -5076,7 +5085,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fdeclared_digest\x18\f \x01(\aR\x0edeclaredDigest\"n\n" +
 	"\vObservation\x12+\n" +
 	"\x06client\x18\x01 \x01(\v2\x13.acfl.ledger.ClientR\x06client\x122\n" +
-	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\xe4\x05\n" +
+	"\x15accepted_update_count\x18\x02 \x01(\x04R\x13acceptedUpdateCount\"\x81\x06\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\fR\aattempt\x12\x1f\n" +
@@ -5102,7 +5111,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"body_bytes\x18Z \x01(\rR\tbodyBytes\x12\x14\n" +
 	"\x05index\x18[ \x01(\x04R\x05index\x12<\n" +
-	"\x0fprevious_client\x18\\ \x01(\v2\x13.acfl.ledger.ClientR\x0epreviousClient\x12%\n" +
+	"\x0fprevious_client\x18\\ \x01(\v2\x13.acfl.ledger.ClientR\x0epreviousClient\x12\x1b\n" +
+	"\bsequence\x18\x8c\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\vgap_seconds\x18\xdc\x01 \x01(\rH\x01R\n" +
 	"gapSeconds\x88\x01\x01\x12&\n" +
 	"\x0eprevious_group\x18\xdd\x01 \x01(\x04R\rpreviousGroupB\f\n" +
