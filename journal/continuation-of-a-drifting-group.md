@@ -30,7 +30,11 @@ The errors are then 0.48. The rule is a function of the sample, which keeps a pr
 At worst, 18 of 24 clients moved the others' model from 0.05 to 0.15 (local training: 0.30). With a limit of 40 clients, 30 moved it to 0.33, which is why the limit is lower.
 Under a rate limit, clients that have not reported for days are still split off until they do. The errors there were no worse (0.37 against 0.42), and `TestDialectsKeepTheirGroupsWhateverTheirLag` now lets them report before it compares the IDs.
 
-**Costs.** Until the older group would retire, the community has the younger ID. That takes up to 7 days if 4 or more of its clients have left for good.
+A drift of all communities then showed three cases in which the ID was still lost: the outflow lacked the clients that the split itself had moved, the emptied group's size still had them, and the child had not released yet.
+`TestSharedDriftMovesNoDialectToAnotherGroup` covers them. At 1.5 times the dialects' distance a day they still fall to their language, since their centroids do not follow it by day (`TestFastSharedDriftMovesNoDialectToAnotherGroup`).
+
+**Costs.** One community of 200 under a continuous drift was split 7 times in 25 days, against 0 to 2 times with the wait and 8 or 9 in 0.4.0. It ended in one group, as with both.
+Until the older group would retire, the community has the younger ID. That takes up to 7 days if 4 or more of its clients have left for good.
 The younger group's checkpoints end, as in any merge. A private task knows no outflows. A seed stores up to 8 of them.
 
 **Tests.** `TestCommunityThatDriftsAsAWholeKeepsItsGroup` no longer demands that there is no event. `TestCommunityThatDriftsOverDaysKeepsItsGroup` now passes, also across a leader change.

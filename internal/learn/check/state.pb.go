@@ -866,6 +866,8 @@ func (x *Lag) GetPassedUpdateCount() uint64 {
 // Trial collects the reports on the points between the served model and one frozen candidate.
 type Trial struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if an earlier trial has judged the same candidate.
+	IsRepetition bool `protobuf:"varint,220,opt,name=is_repetition,json=isRepetition,proto3" json:"is_repetition,omitempty"`
 	// The version at which the trial began. It identifies the trial in tickets.
 	Version   uint64  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	StartedAt float64 `protobuf:"fixed64,2,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
@@ -908,6 +910,13 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
 	return file_internal_learn_check_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Trial) GetIsRepetition() bool {
+	if x != nil {
+		return x.IsRepetition
+	}
+	return false
 }
 
 func (x *Trial) GetVersion() uint64 {
@@ -1436,8 +1445,9 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"passedMass\x12)\n" +
 	"\x10passed_unchecked\x18\x04 \x01(\bR\x0fpassedUnchecked\x122\n" +
 	"\x15unserved_update_count\x18\x05 \x01(\x04R\x13unservedUpdateCount\x12.\n" +
-	"\x13passed_update_count\x18\x06 \x01(\x04R\x11passedUpdateCount\"\xc2\x01\n" +
-	"\x05Trial\x12\x18\n" +
+	"\x13passed_update_count\x18\x06 \x01(\x04R\x11passedUpdateCount\"\xe8\x01\n" +
+	"\x05Trial\x12$\n" +
+	"\ris_repetition\x18\xdc\x01 \x01(\bR\fisRepetition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x02 \x01(\x01R\tstartedAt\x12\x12\n" +

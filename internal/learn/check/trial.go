@@ -8,13 +8,14 @@ import (
 // NeedsTrial reports whether a group whose served model lags must freeze its candidate, of candidateMass, at version.
 //
 // Stale updates keep moving the candidate after a community's last check-in of the night. An open trial is then
-// replaced, once no report for it is in transit, if it has no vote or covers less than a third of the unserved mass.
+// replaced, once no report for it is in transit, if it has no vote, covers less than a third of the unserved mass,
+// or repeats an earlier one. A small group can take half a day for a trial.
 func (s *State) NeedsTrial(candidateMass float64, version uint64, now float64) bool {
 	trial := s.Trial
 	if trial == nil || trial.Version == version {
 		return true
 	}
-	isOutdated := len(trial.Votes) == 0 || candidateMass-s.Lag.ServedMass > 3*(trial.Mass-s.Lag.ServedMass)
+	isOutdated := len(trial.Votes) == 0 || trial.IsRepetition || candidateMass-s.Lag.ServedMass > 3*(trial.Mass-s.Lag.ServedMass)
 	return isOutdated && s.CandidateVersion > trial.Version && now-trial.StartedAt > 2*max(s.MedianLatency, maxLatencySeconds)
 }
 

@@ -20,12 +20,13 @@ func (s *State) findContinuation(intent grouping.Intent) *grouping.Seed {
 	if intent.Type != api.EventRetire || s.Groups[intent.Group] == nil || s.Groups[intent.Group].Check.Paused {
 		return nil
 	}
-	continuation := s.Pool.FindContinuation(s.Pool.GetSeed(intent.Group))
+	continuation := s.Pool.FindContinuation(s.Pool.GetSeed(intent.Group), intent.HasDepartedClients)
 	if continuation == nil || continuation.Pinned {
 		return nil
 	}
-	// An inherited head can be earlier than a model that the clients have had.
-	if group := s.Groups[continuation.ID]; group.Check.Paused || group.Head.ID.Group != continuation.ID {
+	// The head of a third group would become a release of this one.
+	group := s.Groups[continuation.ID]
+	if publisher := group.Head.ID.Group; group.Check.Paused || publisher != continuation.ID && publisher != intent.Group {
 		return nil
 	}
 	return continuation
@@ -40,8 +41,11 @@ func (e *Editor) continueGroup(ctx context.Context, retirement grouping.Intent, 
 	// The next public model must differ from the continuation's last one by enough further clients.
 	group.closeTrial()
 	group.Check.Contributors.DropUpdates()
-	publisher := draft.newPublisher(id)
-	if err := publisher.publishModel(ctx, group, group.Head.Model, 0); err != nil {
+	publisher, model := draft.newPublisher(id), group.Head.Model
+	if group.Head.ID.Group == id {
+		model = former.Head.Model // A child without a release follows its parent.
+	}
+	if err := publisher.publishModel(ctx, group, model, 0); err != nil {
 		return nil, fmt.Errorf("continue group %d: %w", id, err)
 	}
 	retirement.Group, retirement.Successor = continuationID, id

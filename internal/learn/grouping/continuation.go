@@ -45,8 +45,12 @@ func (p *Pool) redirectOutflows(foldedID, successorID uint64) *Pool {
 }
 
 // FindContinuation returns the younger group to which most clients of group have moved, if they are also most of its own, or nil.
-func (p *Pool) FindContinuation(group *Seed) *Seed {
-	outflows, totalCount := group.state.Outflows, group.GetSize()
+// hasDepartedClients is that of its retirement. Without it, the group's size has only clients that the next updates will move.
+func (p *Pool) FindContinuation(group *Seed, hasDepartedClients bool) *Seed {
+	outflows, totalCount := group.state.Outflows, 0.0
+	if hasDepartedClients {
+		totalCount = group.GetSize()
+	}
 	for _, outflow := range outflows {
 		totalCount += outflow.ClientCount
 	}

@@ -275,6 +275,7 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	}}
 	parent.state.Support -= child.state.Support
 	child.state.inheritClients(parent.state, intent.ChildShare)
+	parent.state.addOutflow(childID, child.state.InheritedClientCount)
 	parent.state.Revision++
 	parent.state.Composite, parent.state.Locales, parent.state.OtherLocaleMass = false, nil, 0
 	err := errors.Join(checkRevision(group, intent), p.setEstimate(parent, intent.Estimate),

@@ -94,10 +94,6 @@ func (p *Plan) countClient(update *Update, group *SeedState) {
 		previous.next.state.DepartedClientCount -= departedCount
 		remainder -= departedCount
 	}
-	if previous != nil && previous.next.state != group {
-		previous.next.state.addOutflow(update.Group, remainder)
-		group.addOutflow(update.PreviousGroup, -remainder)
-	}
 	// An inherited count has anticipated this client.
 	inheritedCount := 0.0
 	if previous == nil || previous.next.state != group {
@@ -106,6 +102,10 @@ func (p *Plan) countClient(update *Update, group *SeedState) {
 	group.InheritedClientCount -= inheritedCount
 	if group.addClients(1 - inheritedCount); previous != nil {
 		previous.next.state.addClients(inheritedCount - remainder)
+	}
+	if previous != nil && previous.next.state != group {
+		previous.next.state.addOutflow(update.Group, remainder-inheritedCount)
+		group.addOutflow(update.PreviousGroup, inheritedCount-remainder)
 	}
 }
 

@@ -63,15 +63,20 @@ func (e Experiment) RunBaselines(ctx context.Context) (*simulate.Baselines, erro
 	if err != nil {
 		return nil, err
 	}
-	names := listCommunityNames(w)
-	oracle, err := e.replayTrace(ctx, "oracle baseline", e.newAssignedBackend(len(names), func(checkIn simulate.CheckIn) int {
-		index, _ := slices.BinarySearch(names, w.Clients[checkIn.Client].GetPhase(checkIn.AtSeconds).Community)
-		return index
-	}), true)
+	oracle, err := e.runOracle(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return &simulate.Baselines{Local: local, Global: global.Scores, Oracle: oracle.Scores}, nil
+}
+
+func (e Experiment) runOracle(ctx context.Context) (*simulate.Run, error) {
+	w := e.Population.Workload
+	names := listCommunityNames(w)
+	return e.replayTrace(ctx, "oracle baseline", e.newAssignedBackend(len(names), func(checkIn simulate.CheckIn) int {
+		index, _ := slices.BinarySearch(names, w.Clients[checkIn.Client].GetPhase(checkIn.AtSeconds).Community)
+		return index
+	}), true)
 }
 
 // listCommunityNames returns the distinct names in sorted order.

@@ -8,6 +8,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/review"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // newDriftFleet returns two trained communities, of which a test changes the second.
@@ -127,4 +128,40 @@ func TestNewDialectDoesNotTrainItsIdleLanguage(t *testing.T) {
 			require.True(t, f.findGroup(dialect) != f.findGroup(language), "the dialect has no group")
 		})
 	}
+}
+
+// runSharedDrift moves a language and two dialects for five days, by dailyDistance a day. The dialects report only at night.
+// It returns their groups before that, and after each day's drift.
+func runSharedDrift(t *testing.T, dailyDistance float64) (groups [][]uint64) {
+	f := newDecidingFleet(t)
+	language := f.addCommunity(f.drawPoint(nil, 1), 120, 120)
+	all := []*fleetCommunity{language}
+	for range 2 {
+		all = append(all, f.addCommunity(f.drawPoint(language.optimum, dialectDistance), 30, 30))
+	}
+	f.trainUntilGrouped(all...)
+	f.runRounds(4, 6, all...)
+	groups, shift := append(groups, f.listGroups(all)), f.drawPoint(nil, dailyDistance/4)
+	for range 5 {
+		for range 3 {
+			moveOptima(shift, all...)
+			f.runRounds(1, 6, language)
+		}
+		moveOptima(shift, all...)
+		groups = append(groups, f.listGroups(all))
+		f.runRounds(2, 3, all...)
+	}
+	return groups
+}
+
+func TestSharedDriftMovesNoDialectToAnotherGroup(t *testing.T) {
+	t.Parallel()
+	groups := runSharedDrift(t, dialectDistance)
+	require.True(t, len(slices.CompactFunc(slices.Clone(groups), slices.Equal)) == 1, "the groups of each day are %v", groups)
+}
+
+func TestFastSharedDriftMovesNoDialectToAnotherGroup(t *testing.T) {
+	t.Parallel()
+	groups := runSharedDrift(t, 2*dialectDistance)
+	require.True(xfail.Mark(t), len(slices.CompactFunc(slices.Clone(groups), slices.Equal)) == 1, "the groups of each day are %v", groups)
 }
