@@ -12,11 +12,11 @@ When the first changed clients report, the two cases have the same updates.
 | Merge the younger group into the older one, with its centroid, candidate and head | Built and removed. The result had parts of both groups, which gave four bugs |
 | Swap the two IDs, then retire the empty group as usual | Chosen |
 
-**Invariant.** The clients keep their whole group: centroid, candidate, optimizer, buffer and release check. For the older ID this is one further release, like an approval.
+**Invariant.** The clients keep their whole group: centroid, candidate, optimizer, buffer and release check. Their models become further entries of the older ID, as by an approval.
 
 | Bug of the earlier merge | Now |
 |---|---|
-| A rollback withdrew the group's earlier entries | The head is published again under the older ID, and the checkpoints are only that ID's. The younger group's entries are withdrawn with that head |
+| A rollback withdrew the group's earlier entries | The head is published again under the older ID, as is each entry in the younger group's checkpoints. The younger group's entries are withdrawn with that head |
 | A paused group's head changed | A pause or a pin leaves the ordinary retirement |
 | The publisher revealed 15 clients | The count of contributors restarts |
 | The manifest ranked the model from before the drift first | A merged group's file keeps its rank for as long as it is published. That holds for every merge |
@@ -35,7 +35,15 @@ A drift of all communities then showed three cases in which the ID was still los
 
 **Costs.** One community of 200 under a continuous drift was split 7 times in 25 days, against 0 to 2 times with the wait and 8 or 9 in 0.4.0. It ended in one group, as with both.
 Until the older group would retire, the community has the younger ID. That takes up to 7 days if 4 or more of its clients have left for good.
-The younger group's checkpoints end, as in any merge. A private task knows no outflows. A seed stores up to 8 of them.
+A private task knows no outflows. A seed stores up to 8 of them.
 
 **Tests.** `TestCommunityThatDriftsAsAWholeKeepsItsGroup` no longer demands that there is no event. `TestCommunityThatDriftsOverDaysKeepsItsGroup` now passes, also across a leader change.
-`TestDialectOfADepartedLanguageKeepsItsOwnGroup` is the control, and `TestContinuationIsOneReleaseOfTheGroup` has the rollback.
+`TestDialectOfADepartedLanguageKeepsItsOwnGroup` is the control, and `TestContinuationJoinsTheHistoriesOfBothGroups` has the rollback.
+
+## Found by the independent tester `swaps` (a model)
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A new community of 100 took the ID and name of an idle group of 30, which had received its first updates | Clients that only passed through counted as an outflow | The group must also have lost half of its established count, which at most doubles in a day. The undoing of a merge is no outflow | `TestNewCommunityDoesNotContinueTheGroupOfItsFirstUpdates` |
+| After a continuation, the latest checkpoint was ten days old | The younger group's checkpoints ended, as in any merge | They follow the older group's earlier ones | `TestContinuationJoinsTheHistoriesOfBothGroups` |
+| After a restore, a rollback served a merged child's faulty model again | The restore did not renumber the records of descent | It does | `TestRollbackWithdrawsReleaseOfChildThatWasMergedBack` |

@@ -11,7 +11,7 @@ import (
 
 // A group that has lost its clients to its continuation is not retired. The two swap their IDs, and the empty one is then folded as usual.
 //
-// Invariant: the clients keep their centroid, models and learner, and for the group's ID this is one further release.
+// Invariant: the clients keep their centroid, models and learner, and their models become further entries of the group's ID.
 // So its entries and checkpoints remain one history, which a rollback and a publisher treat like any other.
 
 // findContinuation returns the group that continues the one which the reviewer's intent retires, or nil.
@@ -34,13 +34,14 @@ func (s *State) findContinuation(intent grouping.Intent) *grouping.Seed {
 
 // continueGroup merges the group continuationID into the one that retirement names.
 func (e *Editor) continueGroup(ctx context.Context, retirement grouping.Intent, continuationID uint64) ([]Event, error) {
-	id, version, draft := retirement.Group, e.state.Version, NewEditor(&e.state)
+	id, draft := retirement.Group, NewEditor(&e.state)
 	former, group := e.state.Groups[id].clone(), e.state.Groups[continuationID].clone()
 	draft.replacePool(e.state.Pool.SwapIDs(id, continuationID))
 	draft.state.Groups[id], draft.state.Groups[continuationID] = group, former
 	// The next public model must differ from the continuation's last one by enough further clients.
 	group.closeTrial()
 	group.Check.Contributors.DropUpdates()
+	checkpoints := draft.joinCheckpoints(id, continuationID)
 	publisher, model := draft.newPublisher(id), group.Head.Model
 	if group.Head.ID.Group == id {
 		model = former.Head.Model // A child without a release follows its parent.
@@ -52,13 +53,32 @@ func (e *Editor) continueGroup(ctx context.Context, retirement grouping.Intent, 
 	if _, err := draft.applyIntent(ctx, retirement); err != nil {
 		return nil, err
 	}
-	if former.ReleasedVersion < version {
-		former.addPeriodicCheckpoint(former.newCheckpoint(version-1, e.state.TaskTime, nil))
-	}
 	group = draft.state.Groups[id]
-	group.CreatedVersion, group.Checkpoints = former.CreatedVersion, slices.Clone(former.Checkpoints)
+	group.CreatedVersion, group.Checkpoints = former.CreatedVersion, checkpoints
 	group.addFoldedChildren(newFoldedChild(continuationID, publisher.id))
 	e.state = draft.state
 	evidence := []byte(`{"reason":"it had taken over the clients of that group"}`)
 	return []Event{{Type: api.EventMerge, Group: continuationID, Successor: id, Evidence: evidence}}, nil
+}
+
+// joinCheckpoints follows the swap. It returns the checkpoints of the group id, preceded by the earlier ones that it had before.
+// The entries of continuationID in them become entries of id, in the same order.
+func (e *Editor) joinCheckpoints(id, continuationID uint64) []*Checkpoint {
+	later := e.state.Groups[id].Checkpoints
+	joined := &Group{Checkpoints: slices.DeleteFunc(slices.Clone(e.state.Groups[continuationID].Checkpoints), func(earlier *Checkpoint) bool {
+		return len(later) > 0 && earlier.Version >= later[0].Version
+	})}
+	for _, former := range later {
+		checkpoint := new(*former)
+		if checkpoint.Entry.ID.Group == continuationID {
+			checkpoint.Entry = new(*former.Entry)
+			checkpoint.Entry.ID = e.newPublisher(id).id
+		}
+		if fold := former.Fold; fold != nil && fold.Successor != nil {
+			checkpoint.Fold = &Fold{Seed: fold.Seed, Entry: fold.Entry, Successor: new(*fold.Successor)}
+			checkpoint.Fold.Successor.ID = id
+		}
+		joined.addCheckpoint(checkpoint)
+	}
+	return joined.Checkpoints
 }

@@ -14,7 +14,10 @@ func newContinuation(t *testing.T) (c *routedTraining, child uint64) {
 	c = newTrainedGroups(t, languageCentroid, []float32{-10, 0})
 	c.TaskTime += secondsPerHour
 	child = c.splitDialect().Child
-	c.releaseModel(child)
+	for range 2 {
+		c.TaskTime += secondsPerHour
+		c.releaseModel(child)
+	}
 	c.Pool = c.Pool.EditSeed(1, func(state *grouping.SeedState) {
 		state.ClientCount, state.Outflows = new(0.0), []*grouping.Outflow{{Group: child, ClientCount: 100}}
 	})
@@ -32,9 +35,10 @@ func (c *testTask) applyReviewerIntent(intent grouping.Intent) []Event {
 
 var firstGroupRetirement = grouping.Intent{Type: api.EventRetire, Group: 1, Successor: 2}
 
-func TestContinuationIsOneReleaseOfTheGroup(t *testing.T) {
+func TestContinuationJoinsTheHistoriesOfBothGroups(t *testing.T) {
 	c, child := newContinuation(t)
 	formerHead, childHead, model := c.Groups[1].Head.ID, c.Groups[child].Head.ID, c.readVector(child, ServedModel)
+	earlier, later := c.Groups[child].Checkpoints[0], c.Groups[child].Checkpoints[1]
 	events := c.applyReviewerIntent(firstGroupRetirement)
 	require.True(t, len(events) == 1 && events[0].Group == child && events[0].Successor == 1, "the events are %+v", events)
 	require.True(t, c.Pool.Compete(dialectCentroid).Group == 1, "group 1 lacks the centroid of its continuation")
@@ -42,8 +46,11 @@ func TestContinuationIsOneReleaseOfTheGroup(t *testing.T) {
 	require.True(t, c.DescribeHead(1).ContributionVersion == 0, "the head can be published without further clients")
 	c.expectVector(1, ServedModel, model...)
 
-	checkpoints := c.Groups[1].Checkpoints
-	events = c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: checkpoints[len(checkpoints)-1].Version})
+	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: later.Version})
+	c.expectVector(1, ServedModel, require.Value(later.Entry.Model.ReadValues(t.Context()))...)
+	require.True(t, c.isWithdrawn(childHead) && !c.isWithdrawn(c.Groups[1].Head.ID) && !c.isWithdrawn(formerHead),
+		"the rollback to the child's checkpoint has the withdrawals %+v", c.Groups[1].Withdrawals)
+	events = c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: earlier.Version})
 	require.True(t, len(events) == 1 && c.Groups[1].Head.ID == formerHead, "the rollback has the events %+v", events)
 	for id, expected := range map[registry.ID]bool{formerHead: false, childHead: true, registry.NewCandidateID(child, childHead.Version): true} {
 		require.True(t, c.isWithdrawn(id) == expected, "isWithdrawn(%v) is %t", id, !expected)

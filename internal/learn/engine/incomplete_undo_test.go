@@ -49,13 +49,19 @@ func TestSplitOfSuccessorSideUndoesMerge(t *testing.T) {
 }
 
 func TestRollbackWithdrawsReleaseOfChildThatWasMergedBack(t *testing.T) {
-	c := newTrainedGroups(t, languageCentroid)
-	target, child := c.Groups[1].Checkpoints[0], c.splitDialect().Child
-	c.releaseModel(child)
-	released := c.Groups[child].Head.ID
-	c.applyOperation(api.Operation{Type: api.EventMerge, Group: child, Successor: 1})
-	c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: target.Version})
-	require.True(t, c.isWithdrawn(released), "the child's release from the withdrawn model stays deployed")
+	for _, isRestored := range []bool{false, true} {
+		c := newTrainedGroups(t, languageCentroid)
+		target, child := c.Groups[1].Checkpoints[0], c.splitDialect().Child
+		c.releaseModel(child)
+		if c.applyOperation(api.Operation{Type: api.EventMerge, Group: child, Successor: 1}); isRestored {
+			c.State = require.Value(c.Renumber(nil, c.Version+5, c.TaskTime))
+		}
+		checkpoints := c.Groups[1].Checkpoints
+		released := checkpoints[len(checkpoints)-1].Fold.Entry.ID
+		c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: target.Version})
+		require.True(t, released.Group == child && c.isWithdrawn(released),
+			"with a restore %t, the child's release from the withdrawn model stays deployed", isRestored)
+	}
 }
 
 func TestRollbackPinsNoRedundantSeed(t *testing.T) {

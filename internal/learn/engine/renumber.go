@@ -23,7 +23,12 @@ func (s *State) Renumber(newIDs map[uint64]uint64, version uint64, taskTime floa
 	next.Pool = grouping.NewPool(s.Pool.GetConfig(), seeds)
 	var entries []**registry.Entry
 	var savedSeeds []*SavedSeed
-	pausedEntries := map[*Group]**registry.Entry{}
+	// The release checks name entries only by their IDs, which each of these functions stores once they are renumbered.
+	var storeIDs []func()
+	addID := func(id registry.ID, store func(registry.ID)) {
+		entry := new(&registry.Entry{ID: id})
+		entries, storeIDs = append(entries, entry), append(storeIDs, func() { store((*entry).ID) })
+	}
 	for id, former := range s.Groups {
 		group := former.clone()
 		next.Groups[cmp.Or(newIDs[id], id)], group.Withdrawals = group, nil
@@ -34,8 +39,13 @@ func (s *State) Renumber(newIDs map[uint64]uint64, version uint64, taskTime floa
 		if gain := group.Check.Gain; gain != nil {
 			gain.RunnerUp = cmp.Or(newIDs[gain.RunnerUp], gain.RunnerUp)
 		}
-		pausedEntries[group] = new(&registry.Entry{ID: group.getPausedEntry()})
-		entries = append(entries, &group.Head, pausedEntries[group])
+		addID(group.getPausedEntry(), group.setPausedEntry)
+		for index, child := range group.Check.FoldedChildren {
+			addID(getOrigin(child), func(origin registry.ID) {
+				group.Check.FoldedChildren[index] = newFoldedChild(cmp.Or(newIDs[child.Group], child.Group), origin)
+			})
+		}
+		entries = append(entries, &group.Head)
 		for index := range group.FormerEntries {
 			entries = append(entries, &group.FormerEntries[index])
 		}
@@ -55,8 +65,8 @@ func (s *State) Renumber(newIDs map[uint64]uint64, version uint64, taskTime floa
 		}
 	}
 	renumberEntries(entries, newIDs, version)
-	for group, entry := range pausedEntries {
-		group.setPausedEntry((*entry).ID)
+	for _, storeID := range storeIDs {
+		storeID()
 	}
 	for _, saved := range savedSeeds {
 		seed, err := grouping.UnmarshalSeed(saved.ID, saved.State, nil)

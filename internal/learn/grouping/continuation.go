@@ -28,6 +28,23 @@ func (s *SeedState) addOutflow(group uint64, clientCount float64) {
 	s.Outflows = s.Outflows[:min(len(s.Outflows), maxOutflowCount)]
 }
 
+// advanceOutflows fades the outflows by decay, and lets the established count follow the size by at most the factor growth.
+func (s *SeedState) advanceOutflows(decay, growth float64) {
+	for _, outflow := range s.Outflows {
+		outflow.ClientCount *= decay
+	}
+	if s.EstablishedClientCount == 0 {
+		s.EstablishedClientCount = s.getSize()
+	} else {
+		s.EstablishedClientCount = max(decay*s.EstablishedClientCount, min(growth*s.EstablishedClientCount, s.getSize()))
+	}
+}
+
+// RemoveOutflow forgets the clients that have moved to group.
+func (s *SeedState) RemoveOutflow(group uint64) {
+	s.Outflows = slices.DeleteFunc(s.Outflows, func(outflow *Outflow) bool { return outflow.Group == group })
+}
+
 // redirectOutflows returns the pool in which the clients that have moved to a folded group count for its successor.
 func (p *Pool) redirectOutflows(foldedID, successorID uint64) *Pool {
 	for _, seed := range p.seeds {
@@ -36,7 +53,7 @@ func (p *Pool) redirectOutflows(foldedID, successorID uint64) *Pool {
 			continue
 		}
 		p = p.EditSeed(seed.ID, func(state *SeedState) {
-			if state.Outflows = slices.Delete(state.Outflows, index, index+1); seed.ID != successorID {
+			if state.RemoveOutflow(foldedID); seed.ID != successorID {
 				state.addOutflow(successorID, seed.state.Outflows[index].ClientCount)
 			}
 		})
@@ -53,6 +70,10 @@ func (p *Pool) FindContinuation(group *Seed, hasDepartedClients bool) *Seed {
 	}
 	for _, outflow := range outflows {
 		totalCount += outflow.ClientCount
+	}
+	// The first updates of a new community go to some group, which is an outflow that leaves it all its own clients.
+	if hasDepartedClients && 2*group.GetSize() > group.state.EstablishedClientCount {
+		return nil
 	}
 	if len(outflows) == 0 || 2*outflows[0].ClientCount <= totalCount {
 		return nil

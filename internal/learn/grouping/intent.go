@@ -205,6 +205,7 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	} else {
 		to.addClients(from.getSize())
 		to.InheritedClientCount += from.InheritedClientCount
+		to.EstablishedClientCount += min(from.EstablishedClientCount, from.getSize())
 	}
 	to.Revision++
 	to.addTransition(from.Transition)

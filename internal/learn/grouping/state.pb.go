@@ -54,6 +54,8 @@ type SeedState struct {
 	DepartedClientCount float64 `protobuf:"fixed64,222,opt,name=departed_client_count,json=departedClientCount,proto3" json:"departed_client_count,omitempty"`
 	// The groups to which most clients have moved from this one, largest first.
 	Outflows []*Outflow `protobuf:"bytes,223,rep,name=outflows,proto3" json:"outflows,omitempty"`
+	// The largest recent client_count. It fades as that does, and grows too slowly to count clients that only pass through.
+	EstablishedClientCount float64 `protobuf:"fixed64,225,opt,name=established_client_count,json=establishedClientCount,proto3" json:"established_client_count,omitempty"`
 	// Set only in the copy of a folded seed that a checkpoint holds.
 	Fold *FoldRecord `protobuf:"bytes,224,opt,name=fold,proto3" json:"fold,omitempty"`
 	// The time of the last update.
@@ -248,6 +250,13 @@ func (x *SeedState) GetOutflows() []*Outflow {
 		return x.Outflows
 	}
 	return nil
+}
+
+func (x *SeedState) GetEstablishedClientCount() float64 {
+	if x != nil {
+		return x.EstablishedClientCount
+	}
+	return 0
 }
 
 func (x *SeedState) GetFold() *FoldRecord {
@@ -1434,7 +1443,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xc3\x0f\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xfe\x0f\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -1456,7 +1465,8 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\fclient_count\x18\xdc\x01 \x01(\x01H\x00R\vclientCount\x88\x01\x01\x125\n" +
 	"\x16inherited_client_count\x18\xdd\x01 \x01(\x01R\x14inheritedClientCount\x123\n" +
 	"\x15departed_client_count\x18\xde\x01 \x01(\x01R\x13departedClientCount\x123\n" +
-	"\boutflows\x18\xdf\x01 \x03(\v2\x16.acfl.grouping.OutflowR\boutflows\x12.\n" +
+	"\boutflows\x18\xdf\x01 \x03(\v2\x16.acfl.grouping.OutflowR\boutflows\x129\n" +
+	"\x18established_client_count\x18\xe1\x01 \x01(\x01R\x16establishedClientCount\x12.\n" +
 	"\x04fold\x18\xe0\x01 \x01(\v2\x19.acfl.grouping.FoldRecordR\x04fold\x12\x1b\n" +
 	"\tactive_at\x18\f \x01(\x01R\bactiveAt\x12\x1f\n" +
 	"\vlongest_gap\x18\r \x01(\x01R\n" +

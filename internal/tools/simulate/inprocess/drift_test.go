@@ -40,7 +40,7 @@ func (f *fleet) requireGroupIsKept(community *fleetCommunity, group, driftVersio
 }
 
 func TestCommunityThatDriftsAsAWholeKeepsItsGroup(t *testing.T) {
-	for _, returningCount := range []int{1, 3, 6, 12} {
+	for _, returningCount := range []int{1, 3, 6, 12, 20} {
 		t.Run(fmt.Sprintf("%d clients an epoch", returningCount), func(t *testing.T) {
 			t.Parallel()
 			f, other, community := newDriftFleet(t)
@@ -81,6 +81,33 @@ func TestCommunityThatDriftsOverDaysKeepsItsGroup(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestDriftingCommunityKeepsItsGroupAlthoughSomeClientsHaveLeft(t *testing.T) {
+	t.Parallel()
+	f, other, community := newDriftFleet(t)
+	group, drifted := f.findGroup(community), &fleetCommunity{optimum: f.drawPoint(community.optimum, dialectDistance)}
+	for len(community.devices) > 8 {
+		moveDevices(community, drifted, 8)
+		f.runRounds(2, 6, other, community, drifted)
+	}
+	f.runRounds(20, 12, other, drifted)
+	require.True(t, f.findGroup(drifted) == group, "the community of group %d is in group %d", group, f.findGroup(drifted))
+}
+
+func TestNewCommunityDoesNotContinueTheGroupOfItsFirstUpdates(t *testing.T) {
+	for _, distance := range []float64{dialectDistance, 1.5} {
+		t.Run(fmt.Sprint(distance), func(t *testing.T) {
+			t.Parallel()
+			f, other, host := newDriftFleet(t)
+			late := f.addCommunity(f.drawPoint(host.optimum, distance), 120, 120)
+			f.runRounds(4, 6, other, host, late)
+			group := f.findGroup(late)
+			require.True(t, group != f.findGroup(host), "the new community has no group")
+			f.runRounds(18, 12, other, late)
+			require.True(t, f.findGroup(late) == group, "the new community of group %d is in group %d", group, f.findGroup(late))
+		})
 	}
 }
 
