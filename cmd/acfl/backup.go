@@ -178,7 +178,7 @@ type backupOutcome struct {
 func writeInventory(call operatorCall, store objectstore.Store, outcomes []backupOutcome) error {
 	changes := map[string]repository.Change{}
 	for _, outcome := range outcomes {
-		changes[outcome.repository.Task] = repository.Change{HasNewBackup: outcome.ID != "", DeletedIDs: outcome.DeletedIDs}
+		changes[outcome.repository.Task] = repository.Change{BackupID: outcome.ID, DeletedIDs: outcome.DeletedIDs}
 	}
 	return repository.WriteInventory(call.ctx, store, changes, call.admin.ListTasks)
 }

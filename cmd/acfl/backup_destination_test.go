@@ -254,6 +254,24 @@ func TestTaskDeletedBeforeFirstBackupOfRestoredClusterStaysDeleted(t *testing.T)
 	}
 }
 
+func TestRepeatedRestoreOfAllTasksContinuesTheEarlierOne(t *testing.T) {
+	t.Parallel()
+	source, target, destination := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil), t.TempDir()
+	source.createTask()
+	source.createNamedTask("emoji")
+	source.requireOutput("Verified", "backup", "--all-tasks", "--to", destination)
+	target.requireOutput("restored", "restore", "--from", destination)
+	for range 2 {
+		target.requireOutput("restored", "restore", "--all-tasks", "--from", destination)
+	}
+	target.requireTaskNames("default", "emoji")
+	// Neither the original task nor the restore of an earlier backup stands for the latest backup.
+	source.requireFailure("task_conflict", "restore", "--all-tasks", "--from", destination)
+	source.contributeUpdate(0, "alice")
+	source.requireOutput("Verified", "backup", "--to", destination)
+	target.requireFailure("default is not restored", "restore", "--all-tasks", "--from", destination)
+}
+
 func TestKeepDeletesTheBackupsThatReplacedARecreatedTask(t *testing.T) {
 	t.Parallel()
 	first, second, destination := startTestCluster(t, 1, nil), startTestCluster(t, 1, nil), t.TempDir()

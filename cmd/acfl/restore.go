@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -115,6 +116,11 @@ func (f *restoreFlags) restoreAllTasks(call operatorCall, contents repository.Co
 		}
 		err := call.useTask(backups.Task, func(admin *client.Admin) error {
 			event, err := f.restoreTask(call, admin, backups)
+			if client.HasCode(err, api.CodeTaskConflict) && !f.replaces {
+				if earlier := findRestoreEvent(call, admin, backups.Latest); earlier != nil {
+					event, err = *earlier, nil
+				}
+			}
 			if err == nil {
 				result.Tasks = append(result.Tasks, restoredTask{backups.Task, event})
 			}
@@ -131,6 +137,30 @@ func (f *restoreFlags) restoreAllTasks(call operatorCall, contents repository.Co
 		printRestoreResult(call.command.ErrOrStderr(), result)
 	}
 	return result, errors.Join(failures...)
+}
+
+// findRestoreEvent returns nil unless the last restore of the live task is known to be that of backup.
+func findRestoreEvent(call operatorCall, admin *client.Admin, backup repository.Summary) *api.Event {
+	tasks, _ := call.listTasks()
+	hasSeries := func(task api.TaskSummary) bool {
+		return task.Name == backup.Task && task.ListBackupSeries()[0] == backup.Series
+	}
+	if !slices.ContainsFunc(tasks, hasSeries) {
+		return nil
+	}
+	events, _ := admin.ListEvents(call.ctx, 0)
+	for _, event := range slices.Backward(events) {
+		if event.Type == api.EventRestore {
+			var evidence struct {
+				BackupVersion uint64 `json:"backup_version"`
+			}
+			if json.Unmarshal(event.Evidence, &evidence) == nil && evidence.BackupVersion == backup.Version {
+				return &event
+			}
+			break
+		}
+	}
+	return nil
 }
 
 func printRestoreResult(output io.Writer, result restoreResult) {

@@ -22,7 +22,8 @@ The publisher downloads such a model before it learns that it is withheld.
 A group whose statistics keep moving that fast stays withheld; no task with unlike real clients was measured.
 
 **Indexed tensors.** At first only a declared variance gave a scale, and only to the mean before it in the order of names, where "10" precedes "9". The task now lists its layers, and pairs indexed tensors by the rule that made them statistics.
-A pair that is really a bias and a scale is compared too. It is averaged, so its mean can be as outdated. A declared mean without any variance has no scale, and is not compared.
+At first every possible variance counted, and the independent tester `outlets` (a model) showed that a LayerScale of 1e-5 then withheld every model (`layer_scale_withholds_publication.py`, `TestBiasAndSmallScaleThatAreNamedByIndexHaveNoStatisticsError`).
+Now it must start at 1, so an undeclared pre-trained variance is not compared. A declared mean without any variance has no scale, and is not compared.
 `TestMeanOfEarlierWeightsIsNotPublishableWithoutDeclaredVariance` was an expected failure, and `TestStatisticsErrorPairsTheTensorsThatAreNamedByIndex` covers the pairs.
 
 **Tests.** `TestMeanOfEarlierWeightsIsNotPublishable` failed in round 20 with the comparison disabled. `TestSamplingErrorOfRoundsDoesNotWithholdPublicModel` covers the opposite error. `TestPublishableStatisticsMatchTheWeightsOfTheHead` was an expected failure.

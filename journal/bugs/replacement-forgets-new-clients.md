@@ -7,15 +7,19 @@ A successor's groups stayed anchored for good, so every new client trained the l
 
 **Invariant.** An update is its client's first if the catalog has none of its earlier ones.
 
-**Fix.** In format 6 a client's record has the index of its first update. If a restore has removed that, the next update counts as the first, and takes its place.
+**Fix.** In format 6 a client's record has the index of each update that has counted as its first. If replacements have removed them all, the next update counts as the first again.
+
+**A regression of the first fix,** found by the independent tester `outlets` (a model) with `replace_counts_clients_twice.py`: sizes of 90 and 70 became 70 and 90.
+It kept only the last such index, although a later replacement can bring the earlier one back. And it read `removed_ranges`, which hold every update if the backup has another history.
+So `uncounted_ranges` are separate, and exist only for a backup of the task's own past.
 
 | Rejected | Objection |
 |---|---|
 | Counting a client again if its *last* update was removed | That counts most clients of the backup twice |
 | Recounting from the client table during the restore | It ends the anchoring of a group that has no centroid yet, and needs a rule for each group that returns |
 
-**Cost.** Up to 7 bytes in each client record, in its backups and in an `Accept` of a returning client.
+**Cost.** Up to 8 bytes in each client record, in its backups and in an `Accept` of a returning client.
 
-**Left.** A client whose first update preceded the upgrade has no such index. The updates that a backup omits are known only by their number, so about as many new clients can count twice until that fades.
+**Left.** A client whose first update preceded the upgrade has no such index. A client that only a backup of another history has counts twice until that fades.
 
 **Test.** `TestClientIsNewOnceAfterAReplacementHasRemovedAllItsUpdates`, in both formats.

@@ -6,7 +6,8 @@
 
 **Invariant.** A deletion is announced before it happens.
 
-**Fix.** A manifest stores its command's `--keep`, which costs no further write. A recorded backup is lost unless a later manifest's count would delete it. One of release 0.4.0 announces any deletion, if the inventory does not know it yet.
+**Fix.** A manifest stores its command's `--keep`, which costs no further write. A recorded backup is lost unless a later manifest's count would delete it. One of release 0.4.0 announces any deletion.
+Only the manifests count whose commands have not yet recorded their result. Before that rule, a new task's count excused the loss of an earlier task's backups, as the independent tester `outlets` (a model) showed with `verify_misses_loss_of_earlier_task.py`.
 A full destination takes no manifest, so that command records its deletions directly after them.
 
 **Wrong guesses.** Counting all later backups against each manifest missed losses after a raised `--keep` or a manual backup. And the deletions on a full destination can remove the manifest that explains an earlier one; the random test showed that.

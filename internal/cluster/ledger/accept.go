@@ -135,7 +135,7 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 	update.Group = l.view.ResolveGroup(update.Group).Id
 	update.Balance, update.WasErased = l.view.ComputeBalance(previous), previous.ErasedEpoch != 0
 	// The groups of a restored catalog have counted no client whose updates were all removed.
-	isFirst := previous.Index == 0 || l.view.isUpdateRemoved(previous.FirstIndex)
+	isFirst := previous.Index == 0 || l.view.isClientUncounted(previous)
 	// A private task's sizes would count only its cohort, so they stay estimates.
 	if l.view.HasFormat6() && !l.view.IsPrivate() {
 		update.GapSeconds = new(grouping.ComputeGap(previous.TaskTimeMilliseconds, l.view.GetSealedTaskTime(), isFirst))
@@ -148,21 +148,21 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 	if previous.Index == 0 {
 		l.view.Counters.Clients++
 	}
-	firstIndex := previous.FirstIndex
+	firstIndexes := previous.FirstIndexes
 	if isFirst {
 		if update.FormerGroup = previous.FormerGroup; l.view.HasFormat6() {
-			firstIndex = l.view.Counters.Accepted
+			firstIndexes = append(slices.Clip(firstIndexes[max(0, len(firstIndexes)+1-maxFirstIndexCount):]), l.view.Counters.Accepted)
 		}
 	}
 	client := &ledgerpb.Client{
-		Sequence:   accept.Sequence,
-		BodyDigest: update.BodyDigest,
-		Group:      update.Group,
-		Epoch:      l.view.GetOpenEpoch(),
-		Index:      l.view.Counters.Accepted,
-		FirstIndex: firstIndex,
-		Balance:    update.Balance,
-		Window:     accept.Window,
+		Sequence:     accept.Sequence,
+		BodyDigest:   update.BodyDigest,
+		Group:        update.Group,
+		Epoch:        l.view.GetOpenEpoch(),
+		Index:        l.view.Counters.Accepted,
+		FirstIndexes: firstIndexes,
+		Balance:      update.Balance,
+		Window:       accept.Window,
 
 		DeclaredDigest: accept.DeclaredDigest,
 

@@ -20,6 +20,8 @@ const (
 	replacementStampGap = 1 << 32
 	// maxReplacementErasures bounds Retention.ErasedClients, which is part of the Control record.
 	maxReplacementErasures = 8192
+	// maxFirstIndexCount bounds Client.FirstIndexes, which each replacement can extend by one.
+	maxFirstIndexCount = 8
 )
 
 // FindReplacement returns the retention record of the replacement in progress, or nil.
@@ -108,7 +110,10 @@ func (l *Ledger) replaceTask(store kv.Store, replace *ledgerpb.ReplaceTask) erro
 		control.FirstHeldEpoch, control.MinValidatedVersion = 0, catalog.Version
 		control.Task.ReplacedVersion, control.Task.RemovedRanges = catalog.Version, ranges
 		if previous.HasFormat6() {
-			control.Task.ContinuedSeries = replace.ContinuedSeries
+			control.Task.ContinuedSeries, control.Task.UncountedRanges = replace.ContinuedSeries, replace.UncountedRanges
+			for _, uncounted := range control.Task.UncountedRanges {
+				uncounted.Last = min(uncounted.Last, acceptedCount)
+			}
 		}
 		settleReplacementStamp(control)
 		// A backup that awaits its catalog would lack the dropped updates. Its node starts again.
@@ -143,11 +148,16 @@ func (l *Ledger) dropUnpublishedRecords(store kv.Store) {
 	l.view.SealedUpdates, l.view.UnsealedBatches, l.view.SealedReports, l.sealedKeys, l.openKeys = nil, nil, nil, nil, nil
 }
 
-// isUpdateRemoved is false for the index 0, and so in format 5 for every Client.FirstIndex.
-func (v *View) isUpdateRemoved(index uint64) bool {
-	return slices.ContainsFunc(v.Control.Task.RemovedRanges, func(removed *ledgerpb.IndexRange) bool {
-		return removed.After < index && index <= removed.Last
-	})
+// isClientUncounted reports whether replacements have removed every update that has added client to the groups' counts.
+// A later replacement can bring an earlier one of those back. In format 5 no client has any.
+func (v *View) isClientUncounted(client *ledgerpb.Client) bool {
+	for _, index := range client.FirstIndexes {
+		hasIndex := func(removed *ledgerpb.IndexRange) bool { return removed.After < index && index <= removed.Last }
+		if !slices.ContainsFunc(v.Control.Task.UncountedRanges, hasIndex) {
+			return false
+		}
+	}
+	return len(client.FirstIndexes) > 0
 }
 
 // countRemovedUpdates returns the number of updates that v has and catalog lacks. ranges are the next Task.RemovedRanges.

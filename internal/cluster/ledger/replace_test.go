@@ -70,14 +70,25 @@ func TestClientIsNewOnceAfterAReplacementHasRemovedAllItsUpdates(t *testing.T) {
 		sendUpdate("later", 1)
 		sendUpdate("earlier", 2)
 		sendUpdate("later", 2)
-		h.beginReplacement()
-		replacement := h.buildReplacement()
-		replacement.GetReplaceTask().AcceptedUpdateCount = 1
-		h.expectApplied(replacement)
-		for index, clientID := range []string{"earlier", "later", "earlier", "later"} {
-			update, isNew := sendUpdate(clientID, uint64(3+index)), index == 1 && formatVersion == FormatVersion
-			require.True(t, (update.FormerGroup == 2) == isNew && (update.GetGapSeconds() == math.MaxUint32) == isNew,
-				"format %d, update %d is %v, expected a first update: %t", formatVersion, index, update, isNew)
+		// The backups are from after update 1, from after update 4, of another task, and from after update 1 again.
+		for step, test := range []struct {
+			uncountedAfter uint64
+			isLaterNew     bool
+		}{{1, true}, {4, false}, {0, false}, {1, true}} {
+			h.beginReplacement()
+			replacement := h.buildReplacement()
+			replace := replacement.GetReplaceTask()
+			replace.AcceptedUpdateCount, replace.Catalog.Version = test.uncountedAfter, uint64(step+1)*replacedVersion
+			replace.Catalog.Seeds[3].Id, replace.Catalog.NextSeedId = uint64(5+step), uint64(6+step)
+			if test.uncountedAfter > 0 {
+				replace.UncountedRanges = []*ledgerpb.IndexRange{{After: test.uncountedAfter, Last: math.MaxUint64}}
+			}
+			h.expectApplied(replacement)
+			for index, clientID := range []string{"earlier", "later", "earlier", "later"} {
+				update, isNew := sendUpdate(clientID, uint64(3+4*step+index)), index == 1 && test.isLaterNew && formatVersion == FormatVersion
+				require.True(t, (update.FormerGroup == 2) == isNew && (update.GetGapSeconds() == math.MaxUint32) == isNew,
+					"format %d, backup %d: update %d is %v, expected a first update: %t", formatVersion, step, index, update, isNew)
+			}
 		}
 		require.True(t, h.GetView().Counters.Clients == 2, "the counters are %+v, expected 2 clients", h.GetView().Counters)
 	}

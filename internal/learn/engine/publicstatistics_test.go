@@ -145,3 +145,13 @@ func TestStatisticsErrorPairsTheTensorsThatAreNamedByIndex(t *testing.T) {
 		require.True(t, math.Abs(actual-float64(test.expected)) < 1e-4, "statistic %d: the error is %v, expected %v", index, actual, test.expected)
 	}
 }
+
+func TestBiasAndSmallScaleThatAreNamedByIndexHaveNoStatisticsError(t *testing.T) {
+	var builder tensor.Builder
+	builder.AddFloats("0", []int{1}, []float32{0}, tensor.F32)
+	builder.AddFloats("1", []int{1}, []float32{1e-5}, tensor.F32)
+	definition, _, err := task.ParseNew(builder.Encode())
+	require.NoError(t, err)
+	actual := GetLayout(definition).computeStatisticsError([]float32{0, 1e-5}, []float32{0.01, 0.001})
+	require.True(t, len(definition.Statistics) == 2 && actual == 0, "the error of %v is %v, expected 0", definition.Statistics, actual)
+}

@@ -29,7 +29,7 @@ type StatisticRange struct {
 type Normalization struct{ Mean, Variance int }
 
 // ListNormalizations pairs each variance with the statistic before it: by index if tensors are named so, and otherwise by name.
-// A statistic of unknown kind counts as a variance if findPossibleStatistics has taken it for one.
+// A statistic of unknown kind counts as a variance only if it starts at 1. A weight near 0 would make any change look large.
 func (t *Task) ListNormalizations() (layers []Normalization) {
 	statistics := slices.DeleteFunc(slices.Clone(t.trainable), func(target trainableTensor) bool { return !target.isStatistic })
 	for index, variance := range statistics {
@@ -41,16 +41,12 @@ func (t *Task) ListNormalizations() (layers []Normalization) {
 			meanIndex = -1
 		}
 		isPossibleVariance := t.findSchema(variance.name).Statistic == api.StatisticUnknown && meanIndex >= 0 &&
-			isValidVariance(t.InitialParameters[variance.begin:variance.end])
+			!slices.ContainsFunc(t.InitialParameters[variance.begin:variance.end], func(value float32) bool { return value != 1 })
 		if t.Statistics[index].IsVariance || isPossibleVariance {
 			layers = append(layers, Normalization{meanIndex, index})
 		}
 	}
 	return layers
-}
-
-func isValidVariance(values []float32) bool {
-	return len(values) > 0 && slices.Min(values) >= 0 && slices.Max(values) > 0
 }
 
 // findNamedStatistics returns the running statistics that have a conventional name.
@@ -88,7 +84,7 @@ func findPossibleStatistics(file *tensor.File) []string {
 	names := []string{}
 	for _, variance := range file.Tensors {
 		if mean, found := findPrecedingVector(file, variance); found {
-			if values, _ := variance.ConvertToFloats(); isValidVariance(values) {
+			if values, _ := variance.ConvertToFloats(); len(values) > 0 && slices.Min(values) >= 0 && slices.Max(values) > 0 {
 				names = append(names, mean.Name, variance.Name)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -151,6 +152,11 @@ func (r *replacement) startCommand(control *ledgerpb.Control, now time.Time) (_ 
 	if command.Clients = r.mergedBlocks; backup.Task.Id == control.Task.Id {
 		if command.Clients = r.mergedClients; !r.isAhead {
 			command.AcceptedUpdateCount, command.RemovedRanges = backup.Counters.GetAcceptedUpdateCount(), backup.Task.RemovedRanges
+			// The groups of any other backup can have counted any client.
+			if r.Ledger.GetView().HasFormat6() {
+				laterUpdates := &ledgerpb.IndexRange{After: command.AcceptedUpdateCount, Last: math.MaxUint64}
+				command.UncountedRanges = append(slices.Clip(backup.Task.UncountedRanges), laterUpdates)
+			}
 		}
 	}
 	if len(command.Clients) > maxMergedClientCount {

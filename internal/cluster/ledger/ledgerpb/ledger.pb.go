@@ -1110,6 +1110,8 @@ type ReplaceTask struct {
 	Samples []*GroupSample `protobuf:"bytes,240,rep,name=samples,proto3" json:"samples,omitempty"`
 	// From format 6 on, the next Task.continued_series.
 	ContinuedSeries []*BackupSeries `protobuf:"bytes,241,rep,name=continued_series,json=continuedSeries,proto3" json:"continued_series,omitempty"`
+	// From format 6 on, the next Task.uncounted_ranges. The ledger ends them at the last accepted update.
+	UncountedRanges []*IndexRange `protobuf:"bytes,242,rep,name=uncounted_ranges,json=uncountedRanges,proto3" json:"uncounted_ranges,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1242,6 +1244,13 @@ func (x *ReplaceTask) GetContinuedSeries() []*BackupSeries {
 	return nil
 }
 
+func (x *ReplaceTask) GetUncountedRanges() []*IndexRange {
+	if x != nil {
+		return x.UncountedRanges
+	}
+	return nil
+}
+
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1272,9 +1281,11 @@ type Task struct {
 	// The last other tasks whose backups have replaced this one, oldest first. Its backups continue theirs.
 	ContinuedSeries []*BackupSeries `protobuf:"bytes,241,rep,name=continued_series,json=continuedSeries,proto3" json:"continued_series,omitempty"`
 	// The last model of each group that any publisher has made public, oldest first.
-	Publications  []*Publication `protobuf:"bytes,242,rep,name=publications,proto3" json:"publications,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Publications []*Publication `protobuf:"bytes,242,rep,name=publications,proto3" json:"publications,omitempty"`
+	// The updates that followed the backups of the task's own past that have replaced it. Unlike removed_ranges, they are no estimate.
+	UncountedRanges []*IndexRange `protobuf:"bytes,243,rep,name=uncounted_ranges,json=uncountedRanges,proto3" json:"uncounted_ranges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1415,6 +1426,13 @@ func (x *Task) GetContinuedSeries() []*BackupSeries {
 func (x *Task) GetPublications() []*Publication {
 	if x != nil {
 		return x.Publications
+	}
+	return nil
+}
+
+func (x *Task) GetUncountedRanges() []*IndexRange {
+	if x != nil {
+		return x.UncountedRanges
 	}
 	return nil
 }
@@ -1961,7 +1979,7 @@ type Update struct {
 	CohortMember bool `protobuf:"varint,50,opt,name=cohort_member,json=cohortMember,proto3" json:"cohort_member,omitempty"`
 	// Set by the ledger if Client.erased_epoch is.
 	WasErased bool `protobuf:"varint,51,opt,name=was_erased,json=wasErased,proto3" json:"was_erased,omitempty"`
-	// Set by the ledger in the update with Client.first_index, or else in a client's first one: Client.former_group.
+	// Set by the ledger in each update that counts as its client's first: Client.former_group.
 	FormerGroup uint64 `protobuf:"varint,80,opt,name=former_group,json=formerGroup,proto3" json:"former_group,omitempty"`
 	// Opaque to the ledger: the size of the body, or 0 if it is unknown.
 	BodyBytes uint32 `protobuf:"varint,90,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
@@ -3287,8 +3305,8 @@ type Client struct {
 	DeclaredDigest uint32 `protobuf:"fixed32,12,opt,name=declared_digest,json=declaredDigest,proto3" json:"declared_digest,omitempty"`
 	// The task time of the last accepted update.
 	TaskTimeMilliseconds uint64 `protobuf:"varint,120,opt,name=task_time_milliseconds,json=taskTimeMilliseconds,proto3" json:"task_time_milliseconds,omitempty"`
-	// From format 6 on, the index of the client's first update that no restore had removed by its last one. 0 if it is unknown.
-	FirstIndex    uint64 `protobuf:"varint,240,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// From format 6 on, the indexes of the last updates that the groups have counted as the client's first.
+	FirstIndexes  []uint64 `protobuf:"varint,240,rep,packed,name=first_indexes,json=firstIndexes,proto3" json:"first_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3428,11 +3446,11 @@ func (x *Client) GetTaskTimeMilliseconds() uint64 {
 	return 0
 }
 
-func (x *Client) GetFirstIndex() uint64 {
+func (x *Client) GetFirstIndexes() []uint64 {
 	if x != nil {
-		return x.FirstIndex
+		return x.FirstIndexes
 	}
-	return 0
+	return nil
 }
 
 // Erasure asks the Publish of epoch to remove a client from the state of the groups.
@@ -5008,7 +5026,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14first_omitted_epochs\x18\x83\x01 \x03(\v2/.acfl.ledger.CreateTask.FirstOmittedEpochsEntryR\x12firstOmittedEpochs\x1aE\n" +
 	"\x17FirstOmittedEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x83\x01\"\xac\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x83\x01\"\xf1\x06\n" +
 	"\vReplaceTask\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -5026,10 +5044,11 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	" \x01(\x04R\x11spentMilliseconds\x12b\n" +
 	"\x14first_omitted_epochs\x18\r \x03(\v20.acfl.ledger.ReplaceTask.FirstOmittedEpochsEntryR\x12firstOmittedEpochs\x123\n" +
 	"\asamples\x18\xf0\x01 \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\x12E\n" +
-	"\x10continued_series\x18\xf1\x01 \x03(\v2\x19.acfl.ledger.BackupSeriesR\x0fcontinuedSeries\x1aE\n" +
+	"\x10continued_series\x18\xf1\x01 \x03(\v2\x19.acfl.ledger.BackupSeriesR\x0fcontinuedSeries\x12C\n" +
+	"\x10uncounted_ranges\x18\xf2\x01 \x03(\v2\x17.acfl.ledger.IndexRangeR\x0funcountedRanges\x1aE\n" +
 	"\x17FirstOmittedEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\f\"\xcc\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\f\"\x91\x06\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -5048,7 +5067,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0eremoved_ranges\x18\x83\x01 \x03(\v2\x17.acfl.ledger.IndexRangeR\rremovedRanges\x12\x1c\n" +
 	"\torigin_id\x18\xf0\x01 \x01(\tR\boriginId\x12E\n" +
 	"\x10continued_series\x18\xf1\x01 \x03(\v2\x19.acfl.ledger.BackupSeriesR\x0fcontinuedSeries\x12=\n" +
-	"\fpublications\x18\xf2\x01 \x03(\v2\x18.acfl.ledger.PublicationR\fpublications\"p\n" +
+	"\fpublications\x18\xf2\x01 \x03(\v2\x18.acfl.ledger.PublicationR\fpublications\x12C\n" +
+	"\x10uncounted_ranges\x18\xf3\x01 \x03(\v2\x17.acfl.ledger.IndexRangeR\x0funcountedRanges\"p\n" +
 	"\vPublication\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -5217,7 +5237,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"L\n" +
 	"\vClientEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
-	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xa7\x04\n" +
+	"\x06client\x18\x02 \x01(\v2\x13.acfl.ledger.ClientR\x06client\"\xab\x04\n" +
 	"\x06Client\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vbody_digest\x18\x02 \x01(\fR\n" +
@@ -5235,9 +5255,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	" \x01(\x04R\funblockCount\x12C\n" +
 	"\x1eblock_change_unix_milliseconds\x18\v \x01(\x03R\x1bblockChangeUnixMilliseconds\x12'\n" +
 	"\x0fdeclared_digest\x18\f \x01(\aR\x0edeclaredDigest\x124\n" +
-	"\x16task_time_milliseconds\x18x \x01(\x04R\x14taskTimeMilliseconds\x12 \n" +
-	"\vfirst_index\x18\xf0\x01 \x01(\x04R\n" +
-	"firstIndex\"7\n" +
+	"\x16task_time_milliseconds\x18x \x01(\x04R\x14taskTimeMilliseconds\x12$\n" +
+	"\rfirst_indexes\x18\xf0\x01 \x03(\x04R\ffirstIndexes\"7\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x9a\a\n" +
@@ -5496,59 +5515,61 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	53, // 35: acfl.ledger.ReplaceTask.first_omitted_epochs:type_name -> acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
 	51, // 36: acfl.ledger.ReplaceTask.samples:type_name -> acfl.ledger.GroupSample
 	14, // 37: acfl.ledger.ReplaceTask.continued_series:type_name -> acfl.ledger.BackupSeries
-	17, // 38: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	16, // 39: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
-	15, // 40: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
-	14, // 41: acfl.ledger.Task.continued_series:type_name -> acfl.ledger.BackupSeries
-	13, // 42: acfl.ledger.Task.publications:type_name -> acfl.ledger.Publication
-	19, // 43: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	21, // 44: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	20, // 45: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	36, // 46: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	36, // 47: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
-	21, // 48: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	28, // 49: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
-	42, // 50: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	26, // 51: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	50, // 52: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	28, // 53: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	51, // 54: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 55: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	35, // 56: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	50, // 57: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	51, // 58: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	40, // 59: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
-	54, // 60: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
-	36, // 61: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	12, // 62: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	24, // 63: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	27, // 64: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	37, // 65: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	27, // 66: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	31, // 67: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
-	32, // 68: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
-	33, // 69: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
-	39, // 70: acfl.ledger.Control.pending_repair:type_name -> acfl.ledger.Repair
-	42, // 71: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	49, // 72: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	48, // 73: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	44, // 74: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
-	46, // 75: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
-	47, // 76: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
-	43, // 77: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
-	45, // 78: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
-	44, // 79: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
-	45, // 80: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
-	45, // 81: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
-	42, // 82: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	42, // 83: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	44, // 84: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
-	50, // 85: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	15, // 38: acfl.ledger.ReplaceTask.uncounted_ranges:type_name -> acfl.ledger.IndexRange
+	17, // 39: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	16, // 40: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	15, // 41: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
+	14, // 42: acfl.ledger.Task.continued_series:type_name -> acfl.ledger.BackupSeries
+	13, // 43: acfl.ledger.Task.publications:type_name -> acfl.ledger.Publication
+	15, // 44: acfl.ledger.Task.uncounted_ranges:type_name -> acfl.ledger.IndexRange
+	19, // 45: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	21, // 46: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	20, // 47: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	36, // 48: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	36, // 49: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
+	21, // 50: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	28, // 51: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
+	42, // 52: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	26, // 53: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	50, // 54: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	28, // 55: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	51, // 56: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 57: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	35, // 58: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	50, // 59: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	51, // 60: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	40, // 61: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
+	54, // 62: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
+	36, // 63: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	12, // 64: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	24, // 65: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	27, // 66: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	37, // 67: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	27, // 68: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	31, // 69: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
+	32, // 70: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
+	33, // 71: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
+	39, // 72: acfl.ledger.Control.pending_repair:type_name -> acfl.ledger.Repair
+	42, // 73: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	49, // 74: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	48, // 75: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	44, // 76: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
+	46, // 77: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
+	47, // 78: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
+	43, // 79: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
+	45, // 80: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
+	44, // 81: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
+	45, // 82: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
+	45, // 83: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
+	42, // 84: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	42, // 85: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	44, // 86: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
+	50, // 87: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }

@@ -28,6 +28,8 @@ type inventoryEntry struct {
 	// Series is that of the live task. It is zero if the task was deleted.
 	Series    Series   `json:"series,omitzero"`
 	BackupIDs []string `json:"backup_ids"`
+	// SettledID is the last backup whose command has recorded BackupIDs after its own deletions.
+	SettledID string `json:"settled_id,omitempty"`
 }
 
 // TaskBackups describes what a store has, or should have, under one name.
@@ -111,7 +113,7 @@ func (c Contents) classifyTask(ctx context.Context, task *TaskBackups) {
 	latestID, recordedID := getLast(task.IDs), getLast(entry.BackupIDs)
 	isRecorded = isRecorded && latestID <= recordedID
 	for _, id := range entry.BackupIDs {
-		if !slices.Contains(task.IDs, id) && !task.isPrunable(ctx, id, recordedID) {
+		if !slices.Contains(task.IDs, id) && !task.isPrunable(ctx, id, entry.SettledID) {
 			task.LostIDs = append(task.LostIDs, id)
 		}
 	}
@@ -143,18 +145,21 @@ func (c Contents) classifyTask(ctx context.Context, task *TaskBackups) {
 	}
 }
 
-// isPrunable reports whether a deletion explains the absence of the backup id from an inventory that ends at recordedID.
+// isPrunable reports whether a deletion explains the absence of the backup id from an inventory with settledID.
 //
 // A deletion removes the marker first, and follows a later backup whose manifest announces it.
-func (t *TaskBackups) isPrunable(ctx context.Context, id, recordedID string) bool {
+func (t *TaskBackups) isPrunable(ctx context.Context, id, settledID string) bool {
 	if slices.ContainsFunc(t.runs, func(listed run) bool { return listed.id == id && listed.hasMarker }) {
 		return false
 	}
 	first, _ := slices.BinarySearch(t.IDs, id)
 	for index, laterID := range t.IDs[first:] {
+		if laterID <= settledID {
+			continue
+		}
 		// An unreadable manifest is reported by itself, or has just been deleted.
 		m, err := t.readManifest(ctx, laterID+manifestSuffix)
-		if err != nil || m.KeepCount == nil && laterID > recordedID || m.KeepCount != nil && 0 < *m.KeepCount && *m.KeepCount <= index+1 {
+		if err != nil || m.KeepCount == nil || 0 < *m.KeepCount && *m.KeepCount <= index+1 {
 			return true
 		}
 	}
@@ -170,7 +175,8 @@ func getLast(ids []string) string {
 
 // Change is what a command has done to the backups of one task.
 type Change struct {
-	HasNewBackup bool
+	// BackupID is empty unless it has completed a backup.
+	BackupID string
 	// DeletedIDs are sorted.
 	DeletedIDs []string
 }
@@ -214,8 +220,8 @@ func WriteInventory(
 		case isDeleted && len(task.runs) == 0:
 			continue
 		// The ID of a new backup exceeds only those that exist, so it can be below a lost one.
-		case isDeleted || changes[task.Task].HasNewBackup:
-			entry.BackupIDs = task.IDs
+		case isDeleted || changes[task.Task].BackupID != "":
+			entry.BackupIDs, entry.SettledID = task.IDs, changes[task.Task].BackupID
 		default:
 			// A loss stays on record until the task has a later backup, or a deletion has passed it.
 			lostIDs := slices.DeleteFunc(task.LostIDs, func(id string) bool { return id <= getLast(changes[task.Task].DeletedIDs) })

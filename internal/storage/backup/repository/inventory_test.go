@@ -23,19 +23,22 @@ func TestExactlyTheBackupsThatNoCommandHasDeletedAreLost(t *testing.T) {
 	for seed := range uint64(30) {
 		random, store := rand.New(rand.NewPCG(seed, 0)), newMemoryStore()
 		r := store.getRepository()
+		// No command deletes the backup of an earlier task with the name.
+		require.Value(r.WriteBackup(t.Context(), testTask{series: Series{TaskID: "earlier"}}.writeBackup, 1))
+		isRecorded := false
 		for version := range uint64(12) {
 			keepCount, isFull := random.IntN(6), random.IntN(5) == 0
-			change := Change{HasNewBackup: true}
-			if isFull && keepCount > 0 && version > 0 {
+			var change Change
+			if isFull && keepCount > 0 && isRecorded {
 				change = Change{DeletedIDs: require.Value(r.FreeSpace(t.Context(), []Series{series}, keepCount))}
 			} else {
-				require.Value(r.WriteBackup(t.Context(), testTask{version: version, series: series}.writeBackup, keepCount))
+				change.BackupID = require.Value(r.WriteBackup(t.Context(), testTask{version: version, series: series}.writeBackup, keepCount)).ID
 				if keepCount > 0 {
 					change.DeletedIDs = require.Value(r.Prune(t.Context(), []Series{series}, keepCount))
 				}
 				lostIDs := listLostIDs(store)
 				require.True(t, len(lostIDs) == 0, "seed %d: with an outdated inventory %v are lost", seed, lostIDs)
-				if random.IntN(3) == 0 {
+				if isRecorded = random.IntN(3) > 0; !isRecorded {
 					continue
 				}
 			}
