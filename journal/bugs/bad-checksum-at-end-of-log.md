@@ -33,3 +33,7 @@ without that). Each fsync then also extends the file; [the benchmark](../cost-of
 
 **Open for a log of 0.3.0,** which reused its files. A sector of old bytes at the end cannot be told from a damaged one, so after a power loss directly before the upgrade a bare majority of an odd cluster can wait.
 Taking it for a torn tail would lose acknowledged updates again. `TestTornWriteInRecycledWALIsNoBadChecksum` is an expected failure.
+
+No rule can close that case. In history 1, the last record is synced and acknowledged, and its last sector is then damaged. In history 2, a power loss leaves that sector with the earlier WAL's bytes.
+Unless those include a whole earlier record with its checksum, they are arbitrary, so both histories can give the same files. The node must wait in the first, and so waits in the second.
+Recognizing a whole earlier record would only make the wait rarer, and was not built. Starting 0.3.0 once more and stopping it cleanly avoids the wait.

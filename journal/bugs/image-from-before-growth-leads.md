@@ -11,7 +11,11 @@ kept acknowledging writes after the partition had ended.
 
 **Cost.** One dial of each configured peer in 300 ms, on a one-node cluster that lists any.
 
-**What remains.** While the image is cut off, or if it names no peer, nothing tells it from a one-node cluster. It cannot believe a
-caller either, since a copy of the cluster has the same keys. The manual keeps the advice to destroy such images.
+**Second fix.** The image still acknowledged writes while it was cut off. But a cluster can no longer grow from one voter, so an only voter whose `peer.members` names a non-member is such an image, or has an outdated list.
+It now does not start Raft, and its alarm names both remedies. The cost is an upgrade step for a one-node cluster that lists other nodes.
 
-**Test.** `TestImageFromBeforeGrowthStopsWhenPartitionEnds`, which failed without the fix.
+**What remains, and cannot be fixed.** An image that starts with its earlier configuration has the same disk, configuration and messages as a healthy one-node cluster, which must serve.
+It cannot believe a caller either, since a copy of the cluster has the same keys. The manual keeps the advice to destroy such images.
+
+**Tests.** `TestImageFromBeforeGrowthStopsWhenPartitionEnds` and `TestIsolatedImageFromBeforeGrowthAcknowledgesNothing` each failed without its fix.
+`TestImageWithItsEarlierConfigurationAcknowledgesNothing` is an expected failure.
