@@ -20,7 +20,7 @@ and the state hashes must still agree. 0.4.0 had solved that by stopping the clu
 - A command carries the version that its proposer saw. The first one with version 6 raises the stored version of every task.
   0.4.0 already stops at such a command, and refuses such a store or backup.
 - A changed rule applies only if `View.HasFormat6`, and format 5 keeps writing the same bytes. A proposer uses a new command or field only then.
-- Bytes that are opaque to the ledger get fields without a switch. Their absence must be valid at any time, since an owner with 0.4.0 drops them.
+- Bytes that are opaque to the ledger get fields without a switch. Their absence must be valid at any time, since 0.4.0 writes none. An owner with 0.4.0 keeps them unchanged, so an outdated value must be safe too. (I first assumed that it drops them. A field that names a client therefore outlasts an erasure by a leader of 0.4.0, and the upgrade repeats such erasures.)
 - A cluster that has applied no command starts with format 6 unless a running member refuses it, so a new cluster does not depend on all of its founders being up.
   The first version asked no member, and the independent tester `redundancy` (a model) stopped three nodes of 0.4.0 with a first task (`TestFirstCommandHasFormatThatEveryRunningMemberKnows`).
   A replica with an empty state first makes a linearizable read: with a new disk it would otherwise raise the format of a mixed cluster.
