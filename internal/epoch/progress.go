@@ -2,7 +2,9 @@ package epoch
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/acfl/acfl/internal/storage/catalog"
 )
@@ -33,8 +35,25 @@ func (r *Runner) recordWork(sealed *sealedEpoch, unit workUnit) {
 	r.Capacity.RecordProgress(sealed.number, len(sealed.isCompleted))
 }
 
-// recordReads returns a context whose reads of blobs count as the progress of the seed id, since one step can read dozens.
-func (r *Runner) recordReads(ctx context.Context, sealed *sealedEpoch, id uint64) context.Context {
+// newReadRecorder returns the argument of catalog.WithReadObserver for the step of the seed id, which can read dozens of blobs.
+// An id of 0 stands for the leader's edits.
+func (r *Runner) newReadRecorder(sealed *sealedEpoch, id uint64) func() {
 	var readCount atomic.Uint64
-	return catalog.WithReadObserver(ctx, func() { r.recordWork(sealed, workUnit{workReadBlob, id, readCount.Add(1)}) })
+	return func() { r.recordWork(sealed, workUnit{workReadBlob, id, readCount.Add(1)}) }
+}
+
+// withEditTimeout returns a context that ends once the leader's edits have read no blob for timeout.
+// An erasure reads the buffer of each group that its clients have updated, so no fixed time is enough.
+func (r *Runner) withEditTimeout(ctx context.Context, sealed *sealedEpoch, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("the edits have made no progress for %v", timeout)) })
+	recordRead := r.newReadRecorder(sealed, 0)
+	ctx = catalog.WithReadObserver(ctx, func() {
+		timer.Reset(timeout)
+		recordRead()
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
 }

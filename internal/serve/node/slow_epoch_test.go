@@ -1,7 +1,9 @@
 package node
 
 import (
+	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,6 +20,11 @@ import (
 // runSlowEpoch publishes an epoch in which each owner steps several groups in turn, and reads their buffers slowly.
 // It calls observe once a second, and returns the number of failed attempts.
 func runSlowEpoch(t *testing.T, observe func(c *testCluster, second int)) (failureCount int) {
+	return runPreparedSlowEpoch(t, func(*testCluster) {}, observe)
+}
+
+// runPreparedSlowEpoch calls prepare after the last upload, and then slows the open epoch.
+func runPreparedSlowEpoch(t *testing.T, prepare func(c *testCluster), observe func(c *testCluster, second int)) (failureCount int) {
 	const readDuration, communityCount = 500 * time.Millisecond, 100
 	const updateCount = 2 * communityCount
 	synctest.Test(t, func(t *testing.T) {
@@ -41,16 +48,17 @@ func runSlowEpoch(t *testing.T, observe func(c *testCluster, second int)) (failu
 		c.startNodes()
 		c.createTask("w")
 		c.applyOperation(api.Operation{Type: api.EventSettings, Settings: []byte(`{"reviewer_paused":true}`)})
-		var epoch uint64
 		for index := range updateCount {
 			if index == communityCount {
 				c.flushEpoch(1)
 			}
 			request := c.prepareUpload(1, index%communityCount, index%testParameterCount)
 			request.Sequence = uint64(1 + index)
-			epoch = c.sendUpload(uint64(1+index%testNodeCount), request).Epoch
+			c.sendUpload(uint64(1+index%testNodeCount), request)
 		}
+		prepare(c)
 		time.Sleep(5 * time.Second)
+		epoch := c.getCoordinator(1).Ledger.GetView().GetOpenEpoch()
 		isSlow.Store(true)
 		startTime := time.Now()
 		require.Value(c.getCoordinator(1).Ledger.RequestSeal(c.ctx, 0, false))
@@ -88,6 +96,22 @@ func TestLeadershipTransfersKeepTheRunningWork(t *testing.T) {
 			leader := c.getLeaderID()
 			require.NoError(c, c.nodes[leader].ledger.Replica.OfferLeadership(c.ctx, leader%testNodeCount+1))
 		}
+	})
+	require.True(t, failureCount == 0, "%d attempts failed, expected 0", failureCount)
+}
+
+// The leader rewrites the buffer of each group that holds an update of an erased client.
+func TestSlowErasureOfManyBuffersRefusesNoUpload(t *testing.T) {
+	failureCount := runPreparedSlowEpoch(t, func(c *testCluster) {
+		c.flushEpoch(1)
+		var erasures sync.WaitGroup
+		for marker := range testParameterCount {
+			erasures.Go(func() { c.proposeErasure(fmt.Sprint("client", marker)) })
+		}
+		erasures.Wait()
+	}, func(c *testCluster, second int) {
+		_, err := c.getCoordinator(1).AdmitUpload(c.ctx, "new client", 1)
+		require.True(c, err == nil, "after %d s an upload is refused: %v", second, err)
 	})
 	require.True(t, failureCount == 0, "%d attempts failed, expected 0", failureCount)
 }
