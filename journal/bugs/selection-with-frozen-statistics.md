@@ -11,6 +11,8 @@
 
 The stored statistics name their task and model. A withdrawal, a lost body or a downgrade therefore needs no code to delete them.
 
+A state of 0.4.0 repeats its last comparison once. Until then it kept weights without statistics, as the independent tester `outlets` (a model) showed with `upgraded_selection_lacks_statistics.py`.
+
 | Rejected | Objection |
 |---|---|
 | Every frozen tensor with the name of a statistic | A frozen backbone's model works without data |

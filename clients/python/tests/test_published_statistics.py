@@ -2,11 +2,13 @@
 
 import json
 import subprocess
+from contextlib import closing
 from functools import partial
 
 import pytest
 
 import acfl
+from acfl._state import State
 from acfl.torch import TorchLearner, encode_task
 from test_published import host as host
 from test_torch_deployed_tensors import (
@@ -92,3 +94,13 @@ def test_separate_steps_deploy_the_offer_only_with_the_statistics_of_the_device(
     model = deploy_model(BATCHES)
     assert measure_test_loss(model) < 0.6 * initial_loss
     assert_equal_models(client.load_deployment().parameters, model)
+
+
+def test_model_that_the_previous_release_selected_gets_the_statistics(published_host):
+    learner = TorchLearner(create_module(), compute_losses, BATCHES)
+    evaluate = partial(learner.evaluate_all_data, config={})
+    expected = acfl.select_model(published_host.url, published_host.state_file, evaluate)
+    with closing(State(published_host.state_file)) as state:
+        state.set_values({"base_url": None, "statistics": None})
+    model = acfl.select_model(published_host.url, published_host.state_file, evaluate)
+    assert_equal_models(model.parameters, expected.parameters)

@@ -263,7 +263,8 @@ class _Store:
         self._statistics_body: bytes | None = state.get_value("statistics")
         self.bodies: dict[str, bytes] = {}
         self.incumbent: _Incumbent | None = None
-        self.tried: list[str] = json.loads(state.get_value("tried", "[]"))
+        # Release 0.4.0 stored no statistics with its choice, so that is made again.
+        self.tried: list[str] = json.loads(state.get_value("tried", "[]")) if self.base_url else []
         if text := state.get_value("incumbent"):
             incumbent = _Incumbent(**json.loads(text))
             if (body := self._cache.load_body("incumbent", incumbent.sha256)) is None:
