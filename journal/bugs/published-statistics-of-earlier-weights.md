@@ -22,7 +22,7 @@ The publisher downloads such a model before it learns that it is withheld.
 A group whose statistics keep moving that fast stays withheld; no task with unlike real clients was measured.
 
 **Indexed tensors.** At first only a declared variance gave a scale, and only to the mean before it in the order of names, where "10" precedes "9". The task now lists its layers, and pairs indexed tensors by the rule that made them statistics.
-At first every possible variance counted, and the independent tester `outlets` (a model) showed that a LayerScale of 1e-5 then withheld every model (`layer_scale_withholds_publication.py`, `TestBiasAndSmallScaleThatAreNamedByIndexHaveNoStatisticsError`).
+At first every possible variance counted, and the independent tester `outlets` (a model) showed that a LayerScale of 1e-5 then delayed the first publication from 150 updates to between 250 and 450 (`layer_scale_withholds_publication.py`, `TestBiasAndSmallScaleThatAreNamedByIndexHaveNoStatisticsError`).
 Now it must start at 1, so an undeclared pre-trained variance is not compared. A declared mean without any variance has no scale, and is not compared.
 `TestMeanOfEarlierWeightsIsNotPublishableWithoutDeclaredVariance` was an expected failure, and `TestStatisticsErrorPairsTheTensorsThatAreNamedByIndex` covers the pairs.
 

@@ -20,6 +20,9 @@ So `uncounted_ranges` are separate, and exist only for a backup of the task's ow
 
 **Cost.** Up to 8 bytes in each client record, in its backups and in an `Accept` of a returning client.
 
-**Left.** A client whose first update preceded the upgrade has no such index. A client that only a backup of another history has counts twice until that fades.
+**Left.** A client whose first update preceded the upgrade has no such index.
+
+**Open.** A client that only the backup has counts twice until that fades: `replace_counts_clients_twice.py --later`, and the expected failure `TestClientThatOnlyTheBackupHasIsNotCountedAgain`. It preceded this fix.
+Its merged record has a sequence number and no index, but so has one that an early release erased. A backup of another task ID adds no record at all, and its groups have other IDs.
 
 **Test.** `TestClientIsNewOnceAfterAReplacementHasRemovedAllItsUpdates`, in both formats.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 const replacementID, replacedVersion = 7, 1000
@@ -92,6 +93,18 @@ func TestClientIsNewOnceAfterAReplacementHasRemovedAllItsUpdates(t *testing.T) {
 		}
 		require.True(t, h.GetView().Counters.Clients == 2, "the counters are %+v, expected 2 clients", h.GetView().Counters)
 	}
+}
+
+func TestClientThatOnlyTheBackupHasIsNotCountedAgain(t *testing.T) {
+	h := newHarness(t)
+	h.beginReplacement()
+	replacement, key := h.buildReplacement(), h.buildAccept("restored", 1, "body", 1).Update.Client
+	replacement.GetReplaceTask().Clients = []*ledgerpb.ClientEntry{{Key: key, Client: &ledgerpb.Client{Sequence: 1, Index: 1, Group: 1}}}
+	h.expectApplied(replacement)
+	h.expectDecision(h.buildAccept("restored", 2, "body", 1), Accepted)
+	var last *ledgerpb.Update
+	require.NoError(t, ScanUnpublishedUpdates(h.store, func(_ uint64, update *ledgerpb.Update) { last = update }))
+	require.True(xfail.Mark(t), last.GetGapSeconds() != math.MaxUint32, "the update %v counts as its client's first", last)
 }
 
 func TestReplacementIsRejectedUnlessItAccountsForEveryErasure(t *testing.T) {
