@@ -19,6 +19,8 @@ const (
 	maxHandshakeWait = 9 * time.Second
 	// maxAcceptBatchLength lets handshakes start even if connections arrive faster than they can be accepted.
 	maxAcceptBatchLength = 1024
+	// silentClass is that of a connection without a ClientHello. The empty class is that of the phones, if they dial an IP address.
+	silentClass = "silent"
 )
 
 // areProcessorsBusy reports whether the goroutines that wait for a processor exceed maxRunQueueLength for each.
@@ -123,7 +125,10 @@ func (q *handshakeQueue) addConnection(connection waitingConnection, now time.Ti
 		q.unclassified = append(q.unclassified, connection)
 		return
 	}
-	class := parseHelloClass(q.hello[:byteCount])
+	class := silentClass
+	if byteCount > 0 {
+		class = parseHelloClass(q.hello[:byteCount])
+	}
 	if len(q.waiters[class]) == 0 {
 		q.turns = append(q.turns, class)
 	}

@@ -149,6 +149,27 @@ func TestLateClientHelloKeepsItsClass(t *testing.T) {
 	})
 }
 
+// A library that dials an IP address sends neither a server name nor a protocol.
+func TestSlowProbePassesPhonesWithoutExtensions(t *testing.T) {
+	phoneHello, probeHello := captureHello("127.0.0.1"), captureHello("127.0.0.1", "h2", "http/1.1")
+	synctest.Test(t, func(t *testing.T) {
+		f := startQueue(t, 500, func() bool { return true })
+		var connecting sync.WaitGroup
+		for index := range 2000 {
+			connecting.Go(func() { f.connect(phoneHello, 0) })
+			if index%500 == 250 {
+				connecting.Go(func() {
+					if isServed, wait := f.connect(probeHello, 2*helloTimeout); !isServed || wait > 2*helloTimeout {
+						t.Errorf("a probe's connection was shed, or waited for %v", wait)
+					}
+				})
+			}
+			time.Sleep(time.Millisecond)
+		}
+		connecting.Wait()
+	})
+}
+
 func TestSilentConnectionsStayWithinTheLength(t *testing.T) {
 	const maxLength, connectionCount = 10, 60
 	synctest.Test(t, func(t *testing.T) {
