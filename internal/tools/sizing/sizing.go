@@ -30,6 +30,8 @@ const (
 	// A payload or a replaced blob stays for two epochs, and then for half of the 9 s in which garbage is collected.
 	recordLifetimeSeconds = 2*2 + 9.0/2
 	memoryStepBytes       = 256 << 20
+	// These are the least memory that docs/operations.md asks for.
+	baseMemoryBytes, memoryBytesPerParameter = 1280 << 20, 100
 )
 
 // Load is the peak load of one task that is neither private nor audited. Its groups' sizes follow Zipf's law.
@@ -121,7 +123,8 @@ func (e *Estimator) EstimateCluster(nodeCount int) Estimate {
 	// Smaller caches than the default's are enough while they cause no further traffic.
 	shareBytes := max(estimate.ZoneDown.payloadCacheBytes,
 		float64(e.GroupCount)*e.countReleasedBodyBytes(), stepModelCount*4*float64(e.ParameterCount))
-	estimate.MemoryBytes = config.MinMemoryBytes
+	minBytes := baseMemoryBytes + memoryBytesPerParameter*int64(e.ParameterCount)
+	estimate.MemoryBytes = (minBytes + memoryStepBytes - 1) / memoryStepBytes * memoryStepBytes
 	for estimate.MemoryBytes < config.DefaultMemoryBytes && node.ComputeMemoryShareBytes(estimate.MemoryBytes) < int64(shareBytes) {
 		estimate.MemoryBytes += memoryStepBytes
 	}

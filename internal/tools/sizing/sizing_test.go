@@ -81,3 +81,11 @@ func TestInvalidLoadIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestMemoryIsAtLeastTheDocumentedMinimum(t *testing.T) {
+	for _, parameterCount := range []int{1000, 1_400_000, 33_000_000} {
+		load := Load{ParameterCount: parameterCount, GroupCount: 1, ClientCount: 1000, UploadsPerSecond: 0.1}
+		actual, expected := require.Value(NewEstimator(load)).EstimateCluster(3).MemoryBytes, int64(1280<<20+100*parameterCount)
+		require.True(t, actual >= expected, "%d parameters get %d bytes, expected at least %d", parameterCount, actual, expected)
+	}
+}
