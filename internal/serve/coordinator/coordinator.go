@@ -83,7 +83,6 @@ type Coordinator struct {
 	deployments    *prometheus.CounterVec
 	pacer          pacing.Pacer
 	congestion     capacity.CongestionLimit
-	lateUploads    lateUploadCounter
 	startTime      time.Time
 	deferrals      *prometheus.CounterVec
 	checkInLimiter atomic.Pointer[rate.Limiter]

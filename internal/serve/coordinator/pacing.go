@@ -92,9 +92,8 @@ func (c *Coordinator) paceClient(
 
 // getCapacity combines the limits by which checkUploadCapacity refuses an upload.
 func (c *Coordinator) getCapacity(state *catalog.State) pacing.Capacity {
-	limit, requestLoad, lateLoad := c.Capacity.GetLimit(), float64(c.requestLoad.Load()), c.lateUploads.getLoad()
-	load, congestion := max(requestLoad, lateLoad), max(requestLoad/rateLimitingLoad, lateLoad/congestedLoad)
-	congestionRate := c.congestion.AddSample(time.Now(), c.Ledger.GetView().Counters.Accepted, congestion)
+	limit, load := c.Capacity.GetLimit(), float64(c.requestLoad.Load())
+	congestionRate := c.congestion.AddSample(time.Now(), c.Ledger.GetView().Counters.Accepted, load/rateLimitingLoad)
 	limit.UpdatesPerSecond = min(limit.UpdatesPerSecond, congestionRate)
 	limit.Pressure = max(limit.Pressure, computePressure(load, congestedLoad, checkInHardLimit))
 	combined := pacing.Capacity{UpdatesPerSecond: limit.UpdatesPerSecond, Pressure: limit.Pressure, Reason: api.DeferralCapacity}

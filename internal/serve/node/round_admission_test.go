@@ -76,39 +76,33 @@ func TestRestartedNodeAdmitsNoMoreThanTheOthers(t *testing.T) {
 	})
 }
 
-func TestLateUploadsLimitTheRoundsOnSlowLinks(t *testing.T) {
+// A longer round trip is no queue, so fewer rounds would not shorten it.
+func TestSlowUploadsAloneLimitNoRound(t *testing.T) {
 	const uploadCount = 70
-	// The second case is a cluster of distant regions, whose uploads never were faster.
-	for _, firstDelay := range []time.Duration{0, 250 * time.Millisecond} {
-		runWithCluster(t, func(c *testCluster) {
-			nodeID := c.getCoordinator(1).Ledger.Replica.GetHealth().LeaderID%testNodeCount + 1
-			var requests []api.UploadRequest
-			for marker := range 1 + uploadCount {
-				clientID, body := fmt.Sprint("client", marker), encodeBody(0, 0)
-				ticket := c.checkInWithLocale(clientID, "", encodeBody(0, -1)).Ticket
-				requests = append(requests, api.UploadRequest{ClientID: clientID, Sequence: 1, Ticket: ticket, ExampleCount: 1, Body: body})
-			}
-			c.network.SetDelay(firstDelay, firstDelay)
-			c.sendUpload(nodeID, requests[0])
-			c.network.SetDelay(250*time.Millisecond, 250*time.Millisecond)
-			var uploads sync.WaitGroup
-			for _, request := range requests[1:] {
-				uploads.Go(func() { c.sendUpload(nodeID, request) })
-			}
-			// The ask is decided a round trip after its start.
-			time.Sleep(200 * time.Millisecond)
-			var deferral api.DeferralReason
-			uploads.Go(func() { deferral = c.sendAsk(nodeID, 2*uploadCount).Deferral })
-			time.Sleep(500 * time.Millisecond)
-			err := c.sendUninvitedCheckIn(nodeID, "uninvited")
-			uploads.Wait()
-			isLate := firstDelay == 0
-			require.True(c, (deferral == api.DeferralCapacity) == isLate && (err != nil) == isLate,
-				"after a first delay of %v, the ask has the deferral %q, and the uninvited check-in the error %v", firstDelay, deferral, err)
-			c.network.SetDelay(0, 0)
-			require.NoError(c, c.sendUninvitedCheckIn(nodeID, "uninvited"))
-		})
-	}
+	runWithCluster(t, func(c *testCluster) {
+		nodeID := c.getCoordinator(1).Ledger.Replica.GetHealth().LeaderID%testNodeCount + 1
+		var requests []api.UploadRequest
+		for marker := range 1 + uploadCount {
+			clientID, body := fmt.Sprint("client", marker), encodeBody(0, 0)
+			ticket := c.checkInWithLocale(clientID, "", encodeBody(0, -1)).Ticket
+			requests = append(requests, api.UploadRequest{ClientID: clientID, Sequence: 1, Ticket: ticket, ExampleCount: 1, Body: body})
+		}
+		c.sendUpload(nodeID, requests[0])
+		c.network.SetDelay(250*time.Millisecond, 250*time.Millisecond)
+		var uploads sync.WaitGroup
+		for _, request := range requests[1:] {
+			uploads.Go(func() { c.sendUpload(nodeID, request) })
+		}
+		// The ask is decided a round trip after its start.
+		time.Sleep(200 * time.Millisecond)
+		var deferral api.DeferralReason
+		uploads.Go(func() { deferral = c.sendAsk(nodeID, 2*uploadCount).Deferral })
+		time.Sleep(500 * time.Millisecond)
+		err := c.sendUninvitedCheckIn(nodeID, "uninvited")
+		uploads.Wait()
+		require.True(c, deferral == "" && err == nil, "the ask has the deferral %q, and the uninvited check-in the error %v", deferral, err)
+		c.network.SetDelay(0, 0)
+	})
 }
 
 func TestInvitedRoundsTakeTheRateOfTheUninvited(t *testing.T) {
