@@ -18,7 +18,7 @@ const statusRetryDelay = 10 * time.Millisecond
 // About half of the faults remove members as lost while updates are held.
 func TestScheduleWithLostMembers(t *testing.T) {
 	runWithEachSeed(t, func(t *testing.T, seed uint64, nodeCount int) {
-		options := verify.Options{Seed: seed, Rate: 11, Duration: *loadDuration / 2, OperationInterval: 10 * time.Second}
+		options := verify.Options{Seed: seed, Rate: 11, Duration: *loadDuration, OperationInterval: 10 * time.Second}
 		c := startCluster(t, nodeCount, options, func(c *cluster) { c.stepBytes = 16 << 20 })
 		kinds := c.listFaults()
 		c.injector.Random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
