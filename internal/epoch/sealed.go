@@ -119,6 +119,8 @@ func planEpoch(ctx context.Context, view *ledger.View, state *catalog.State) (_ 
 		update.Group = view.ResolveGroup(record.Group).Id
 		update.FormerGroup = view.ResolveFormerGroup(record.FormerGroup)
 		update.GapSeconds, update.PreviousGroup = record.GapSeconds, view.ResolveGroup(record.PreviousGroup).GetId()
+		// Format 6 records every gap. Unlike the view's format, that is the same on all nodes in the epoch that raises it.
+		update.IsFormat5 = record.GapSeconds == nil
 		update.Balance, update.Alignment, update.BaseVersion = record.Balance, record.Alignment, record.BaseVersion
 		update.IsBaseLagging, update.IsEvaluator, update.Locale = record.BaseLagging, record.Evaluator, record.Locale
 		update.IsProtected, update.WasErased = view.IsPrivate() && !record.CohortMember, record.WasErased

@@ -19,3 +19,6 @@ It was set by one of the four causes of a pause. Now each step and each edit sto
 Making the parent's latest entry the head was rejected, since it changes the export and the model of deciding clients without an approval. The cost is one more stored model for such a child.
 
 Tests: `TestPauseStopsChildThatFollowsItsParent` (also after an upgrade and a restore; it includes `TestPauseOffersNoEarlierModel`), `TestChildOfAnInheritedPauseKeepsItsModel`, and a property of the registry's random histories: only an approval or a rollback changes a paused group's offer.
+
+The independent tester `swaps` (a model) found two regressions of that rule. A paused child's rollback to its inherited entry served the parent's latest, since nothing was stored: a rollback now stores the entry that it restores (`TestRollbackOfAPausedChildServesItsCheckpoint`).
+In a rolling upgrade, nodes of 0.4.0 offered the latest entry and the others an earlier one: the rule now begins with format 6 (`TestPausedChildGetsTheOfferOfTheEarlierReleaseDuringAnUpgrade`).

@@ -61,8 +61,7 @@ func (e *Epoch) describeUpdate(seed *grouping.Seed, update *grouping.Update) agg
 		// Such a delta corrects errors that the restored model does not have.
 		IsExcluded: update.IsBaseDiscarded,
 		WasErased:  update.WasErased,
-		// The ledger records a gap with each update of format 6. So the nodes agree on this even in the epoch that raises the format.
-		IsFormat5: update.GapSeconds == nil,
+		IsFormat5:  update.IsFormat5,
 	}
 }
 

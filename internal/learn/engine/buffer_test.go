@@ -201,14 +201,14 @@ func TestMisalignedUpdateLosesWeight(t *testing.T) {
 }
 
 func TestUpdateOfFormat5HasTheWeightOfTheEarlierRelease(t *testing.T) {
-	for gap, expected := range map[*uint32]float64{nil: 1.0 / 6, new(uint32(60)): 1.0 / 3} {
+	for isFormat5, expected := range map[bool]float64{true: 1.0 / 6, false: 1.0 / 3} {
 		c := newTestTask(t, Values{0}, []float32{1})
 		updates := c.newUpdates(3, 1, c.GetBase(1), Values{1})
 		for index := range updates {
-			updates[index].Balance, updates[index].GapSeconds = grouping.BalanceOne/1000, gap
+			updates[index].Balance, updates[index].IsFormat5 = grouping.BalanceOne/1000, isFormat5
 		}
 		c.runEpoch(updates)
 		actual := c.Pool.GetSeed(1).GetState().Aggregator.Buffer.Mass / 3
-		require.True(t, math.Abs(actual-expected) < 1e-6, "with a recorded gap %t, the weight is %v, expected %v", gap != nil, actual, expected)
+		require.True(t, math.Abs(actual-expected) < 1e-6, "with IsFormat5 %t, the weight is %v, expected %v", isFormat5, actual, expected)
 	}
 }

@@ -8,12 +8,16 @@ import (
 
 // A client without the device rule gets the latest entry of the group that published its head.
 //
-// Invariant: during its own group's pause, it keeps the entry that it was offered when that began. Every step and
-// every edit stores that entry, so it does not matter whether an operator, a split or another task caused the pause.
+// Invariant: during its own group's pause, it keeps the entry that it was offered when that began, or that a
+// rollback has since restored. Every step and every edit stores that entry, so the cause of the pause does not matter.
 
 // listPausedEntries returns that entry for each paused group with an inherited head.
 // It is the publisher's latest if none is stored yet, or if the stored one has been withdrawn or lost.
 func (s *State) listPausedEntries() map[uint64]registry.ID {
+	// Nodes of release 0.4.0 offer the latest entry, and a client must not return from that to an earlier one.
+	if s.HasEarlierReleaseMember {
+		return nil
+	}
 	pausedEntries := map[uint64]registry.ID{}
 	for id, group := range s.Groups {
 		if head := group.Head.ID; group.Check.Paused && head.Group != id && !head.IsInitial() {

@@ -304,6 +304,10 @@ func (h *registryHistory) checkRollback(before *State, operation api.Operation, 
 		}
 		actual := h.Groups[group].Head.ID
 		require.True(h.t, actual == expected, "group %d has the head %v after the rollback %+v, expected %v", group, actual, operation, expected)
+		if former := before.Groups[group]; h.Groups[group].Check.Paused && (former == nil || former.Head.ID != actual) {
+			offer := h.selectModel(group, registry.Client{}).Offer
+			require.True(h.t, reflect.DeepEqual(offer.Model, h.Groups[group].Head.Model), "the paused group %d offers %v, not its head", group, offer.ID)
+		}
 	}
 	for id, group := range before.Groups {
 		if id != operation.Group {

@@ -61,6 +61,7 @@ func (e *Editor) repointGroup(id uint64, entry *registry.Entry, firstDiscardedVe
 	group.Vectors, group.Check = newVectors(entry.Model), group.Check.Restart(e.state.Version)
 	group.Check.FoldedChildren = former.Check.FoldedChildren
 	group.addFormerEntries(former.Head)
+	group.setPausedEntry(entry.ID)
 	e.state.Groups[id] = group
 	e.replacePool(e.state.Pool.DiscardModels(id, firstDiscardedVersion, e.state.Version, restoredMass))
 	e.editSeed(id, group.resetLearner)
@@ -93,6 +94,7 @@ func (e *Editor) restoreFoldedGroups(ctx context.Context, id uint64, checkpoints
 			Head: head, Vectors: newVectors(head.Model), Check: e.state.Groups[id].Check.Restart(version),
 			CreatedVersion: version, ReleasedVersion: version,
 		}
+		e.state.Groups[folded.ID].setPausedEntry(head.ID)
 		events = append(events, Event{
 			Type: api.EventSplit, ByOperator: true, Group: id, Child: folded.ID,
 			Evidence: fmt.Appendf(nil, `{"restored_group":%d,"pinned":%t}`, savedID, folded.Pinned), RestoredGroup: savedID,

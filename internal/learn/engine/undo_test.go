@@ -108,6 +108,31 @@ func TestPauseStopsChildThatFollowsItsParent(t *testing.T) {
 	}
 }
 
+func TestRollbackOfAPausedChildServesItsCheckpoint(t *testing.T) {
+	c := newTrainedGroups(t, []float32{10, 0})
+	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 1}, []float32{10, 0}, []float32{10, 1})[0].Child
+	c.releaseModel(child)
+	c.applyOperation(api.Operation{Type: api.EventPause, Group: child})
+	c.releaseModel(1)
+	target := c.Groups[child].Checkpoints[0]
+	c.applyOperation(api.Operation{Type: api.EventRollback, Group: child, Version: target.Version})
+	offer := c.selectModel(child, registry.Client{}).Offer
+	require.True(t, target.Entry.ID.Group == 1 && identifyValues(offer.Model) == identifyValues(target.Entry.Model),
+		"the offer is %v, expected the model of %v", offer.ID, target.Entry.ID)
+}
+
+func TestPausedChildGetsTheOfferOfTheEarlierReleaseDuringAnUpgrade(t *testing.T) {
+	c, child := newChildThatFollowedParent(t)
+	c.HasEarlierReleaseMember = true
+	c.releaseModel(1)
+	expected := c.Groups[1].Head
+	require.True(t, c.selectModel(child, registry.Client{}).Offer.ID == expected.ID, "nodes of the two releases offer different models")
+	c.HasEarlierReleaseMember = false
+	c.releaseModel(1)
+	offer := c.selectModel(child, registry.Client{}).Offer
+	require.True(t, identifyValues(offer.Model) == identifyValues(expected.Model), "the offer after the upgrade is %v", offer.ID)
+}
+
 func TestChildOfAnInheritedPauseKeepsItsModel(t *testing.T) {
 	c := newTrainedGroups(t, []float32{10, 0})
 	c.Groups[1].Check.Paused = true

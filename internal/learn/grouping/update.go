@@ -57,6 +57,8 @@ type Update struct {
 	Balance uint32
 	// GapSeconds is the result of ComputeGap, or nil if the ledger did not record it.
 	GapSeconds *uint32
+	// IsFormat5 is aggregator.Update.IsFormat5.
+	IsFormat5 bool
 	// PreviousGroup is the live group of the client's previous update. It may be 0 if that is Group.
 	PreviousGroup uint64
 	// BaseGroup is the group whose model the client trained from, and BaseMass is that group's

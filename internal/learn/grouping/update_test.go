@@ -69,7 +69,7 @@ func TestStatisticsRoundTrip(t *testing.T) {
 		decoded.BaseVersion, decoded.IsBaseDiscarded, decoded.FormerGroup = expected.BaseVersion, expected.IsBaseDiscarded, expected.FormerGroup
 		decoded.IsBaseLagging, decoded.IsEvaluator, decoded.Locale = expected.IsBaseLagging, expected.IsEvaluator, expected.Locale
 		decoded.IsBaseInitial, decoded.GapSeconds, decoded.PreviousGroup = expected.IsBaseInitial, expected.GapSeconds, expected.PreviousGroup
-		decoded.IsProtected, decoded.WasErased = expected.IsProtected, expected.WasErased
+		decoded.IsProtected, decoded.WasErased, decoded.IsFormat5 = expected.IsProtected, expected.WasErased, expected.IsFormat5
 		if err := decoded.UnmarshalStatistics(expected.MarshalStatistics()); err != nil || !reflect.DeepEqual(decoded, expected) {
 			t.Fatalf("decoded %+v with the error %v; expected %+v", decoded, err, expected)
 		}
