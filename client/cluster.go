@@ -96,8 +96,10 @@ type Cluster struct {
 	taskRefresh *semaphore.Weighted
 	reference   *Model
 	sketches    map[string]sketch
-	models      *modelCache
-	latestBase  atomic.Pointer[baseModel]
+	// masks has the result of tensor.FindMasks for each trainable tensor of the reference.
+	masks      map[string][]int
+	models     *modelCache
+	latestBase atomic.Pointer[baseModel]
 	// referenceFile is the cache file that sketches read, or nil.
 	referenceFile *os.File
 	// lockingClients is the set of the *Clients that hold the lock of a store.
@@ -247,6 +249,10 @@ func (c *Cluster) setTask(ctx context.Context, schema *api.Task, options Options
 		return err
 	}
 	maps.Copy(c.reference.Frozen, external)
+	c.masks = map[string][]int{}
+	for name, values := range c.reference.Parameters {
+		c.masks[name] = tensor.FindMasks(values)
+	}
 	return nil
 }
 

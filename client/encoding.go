@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/learn/tensor"
@@ -82,7 +83,7 @@ func (c *Cluster) addDelta(builder *tensor.Builder, delta Parameters, seed uint6
 	for _, t := range c.task.Load().Tensors {
 		switch {
 		case !t.Trainable:
-		case t.Statistic != "":
+		case t.Statistic != "" || c.hasMaskDelta(t.Name, delta[t.Name]):
 			builder.AddFloats(t.Name, t.Shape, delta[t.Name], tensor.F32)
 		case c.packsUploads && tensor.IsPackable(t.Shape):
 			packed = append(packed, tensor.Array{Name: t.Name, Shape: t.Shape, Values: delta[t.Name]})
@@ -92,4 +93,9 @@ func (c *Cluster) addDelta(builder *tensor.Builder, delta Parameters, seed uint6
 	}
 	builder.AddUnbiased(packed, rand.NewPCG(seed, seed))
 	return nil
+}
+
+// hasMaskDelta reports whether the delta of a mask, as from weight decay, would set the scale of its quantized neighbors.
+func (c *Cluster) hasMaskDelta(name string, delta []float32) bool {
+	return (c.packsUploads || c.uploadDType == tensor.I8) && slices.ContainsFunc(c.masks[name], func(index int) bool { return delta[index] != 0 })
 }

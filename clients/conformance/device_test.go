@@ -81,12 +81,14 @@ func (d *device) installAgain() *device {
 }
 
 // createOwnTask selects a new task with the default task's definition, which is deleted when the test ends.
-func (d *device) createOwnTask() *client.Admin {
+func (d *device) createOwnTask() *client.Admin { return d.createOwnTaskFrom(d.cluster.definition) }
+
+func (d *device) createOwnTaskFrom(definition []byte) *client.Admin {
 	d.taskName = strings.ToLower(rand.Text())
 	options := client.Options{Endpoints: d.cluster.GetEndpoints(), Task: d.taskName, RootCAs: d.cluster.Credentials.RootCAs}
 	admin := require.Value(client.NewAdmin(options, d.cluster.Credentials.AdminToken))
 	d.t.Cleanup(admin.Close)
-	require.Value(admin.CreateTask(d.t.Context(), d.cluster.definition))
+	require.Value(admin.CreateTask(d.t.Context(), definition))
 	d.t.Cleanup(func() { require.NoError(d.t, admin.DeleteTask(context.Background(), d.taskName)) })
 	return admin
 }

@@ -12,6 +12,8 @@
 Treating every outlier as a constant would freeze ordinary values, such as a prior of -4.6 among zeros. So a mask must also be at most -1,000.
 
 **Costs.** A value of that kind that should train does not. Only a tensor with masks takes a slower path in an upload, without the packed kernel.
-In an `i8` or `packed` upload, the client's rounding of a block still depends on the mask's delta.
+
+**Quantized uploads.** The independent tester `swaps` (a model) showed that the mask's delta still set the scale of an `i8` vector, which stopped at an excess loss of 0.7 against 0.18 (`decayed_mask_zeroes_i8_upload.py`).
+The libraries now send such a tensor in `F32`, which costs bytes only while a mask changes. Zeroing the delta instead would need the cluster's exact rule in each library, and any difference would freeze a value. The conformance scenario `masked_tensor` failed before in all four.
 
 **Test.** `TestDecayedMaskHasNoEffectOnAStep`.

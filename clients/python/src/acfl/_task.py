@@ -15,6 +15,7 @@ from acfl._safetensors import Array, encode_tensors
 from acfl._schema import TensorSchema, decode_model, list_external_names
 
 _MIN_PACKED_PARAMETER_COUNT = 500_000
+_MAX_MASK_VALUE = -1000
 # Fits the four header entries of a packed tensor with the longest name.
 _MAX_HEADER_BYTES_PER_TENSOR = 8192
 
@@ -87,10 +88,12 @@ class Task:
         packed_deltas = {}
         for schema, delta in self._compute_deltas(served, trained):
             name = schema.name
-            if encoding == "packed" and delta.size >= MIN_PACKED_LENGTH and not schema.statistic:
+            is_quantized = encoding in ("i8", "packed")
+            is_exact = schema.statistic or (is_quantized and _has_mask_delta(served[name], delta))
+            if encoding == "packed" and delta.size >= MIN_PACKED_LENGTH and not is_exact:
                 packed_deltas[name] = delta
             else:
-                tensors.update(encode_values(name, delta, "f32" if schema.statistic else encoding))
+                tensors.update(encode_values(name, delta, "f32" if is_exact else encoding))
         tensors.update(pack_unbiased(packed_deltas))
         metadata = {
             key: repr(float(loss))
@@ -129,6 +132,11 @@ class Task:
                 check_change(schema.name, delta, limit)
                 _check_ties(schema, served, trained)
                 yield schema, delta
+
+
+def _has_mask_delta(start: Array, delta: Array) -> bool:
+    """Report whether the delta of a mask, as from weight decay, would set its neighbors' scale."""
+    return bool(start.min(initial=0) <= _MAX_MASK_VALUE and delta[start <= _MAX_MASK_VALUE].any())
 
 
 def check_change(name: str, delta: Array, limit: float) -> None:

@@ -19,6 +19,8 @@ public record Update(
     double servedLoss,
     double localLoss) {
 
+  private static final float MAX_MASK_VALUE = -1000;
+
   /** Creates an update without held-out losses. */
   public Update(Map<String, float[]> start, Map<String, float[]> trained, int exampleCount) {
     this(start, trained, exampleCount, Double.NaN, Double.NaN);
@@ -46,7 +48,7 @@ public record Update(
     var packedEncoder = new PackedEncoder();
     for (TensorSchema schema : assignment.getTask().listTrainableTensors()) {
       float[] delta = computeDelta(assignment, startModel, schema);
-      if (encoding == Encoding.F32 || schema.isStatistic()) {
+      if (encoding == Encoding.F32 || schema.isStatistic() || hasMaskDelta(trained.get(schema.name()), delta)) {
         builder.addF32(schema.name(), schema.shape(), delta);
       } else if (encoding == Encoding.PACKED && delta.length >= PackedEncoder.MIN_TENSOR_LENGTH) {
         packedEncoder.addDelta(schema, delta);
@@ -76,6 +78,16 @@ public record Update(
     }
     task.validateMagnitude("the delta of tensor " + schema.name(), delta, schema.isStatistic());
     return delta;
+  }
+
+  /** Reports whether the delta of a mask, as from weight decay, would set its neighbors' scale. */
+  private static boolean hasMaskDelta(float[] trainedValues, float[] delta) {
+    for (int index = 0; index < delta.length; index++) {
+      if (trainedValues[index] - delta[index] <= MAX_MASK_VALUE && delta[index] != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Omits a loss that is NaN or out of range, since the delta is valid without it. */
