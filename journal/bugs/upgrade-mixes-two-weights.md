@@ -12,4 +12,4 @@ Only a node of 0.4.0 still adds the delta of [a mask](decayed-mask-stops-its-nei
 **Test.** `TestUpdateOfFormat5HasTheWeightOfTheEarlierRelease`.
 
 **Wrong first version.** The engine took any update without a gap for one of format 5, which gave its own tests the former weight. Seed 20 of `TestRandomHistoriesKeepEveryGuarantee` then failed: a child that had started from a diverged model released one client with 0.52 of the change.
-That seed is known to fail on 0.4.0. The driver now sets the flag, and the histories have the weights of format 6 again. The excess with the former weights was not examined further.
+That seed is known to fail on 0.4.0. The driver now sets the flag, and the histories have the weights of format 6 again. The excess with the former weights is [a loss of float32 precision](intermittent-tests.md), and is not fixed.

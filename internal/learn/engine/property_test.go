@@ -60,6 +60,8 @@ func TestRandomHistoriesKeepEveryGuarantee(t *testing.T) {
 	randomSeeds = append(randomSeeds, 212, 682, 163, 596)
 	// In this one, a folded buffer once blocked the releases of a damped successor.
 	randomSeeds = append(randomSeeds, 184)
+	// In this one, the child of an honest group starts from a faulty group's model.
+	randomSeeds = append(randomSeeds, 20)
 	for randomSeed := range *historyCount {
 		randomSeeds = append(randomSeeds, randomSeed)
 	}
