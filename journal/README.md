@@ -49,6 +49,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Restarts, overload and distant sites](restarts-and-overload.md)
 - [Overload: handshakes last](overload.md)
 - [Pacing](pacing.md): who is invited to train
+- [Limiting rounds, not uploads](round-budget.md)
 - [Deferring phones under congestion](congestion-limit.md)
 - [One flush interval for the cluster](flush-interval.md)
 - Where the time and the bytes go: [the leader](leader-load.md), [tail latency](tail-latency.md), [a check-in's CPU time](check-in-cost.md), [peer traffic](peer-bytes.md)

@@ -137,5 +137,28 @@ The kernel sees only a SYN, so every way to drop there needs a mark that operato
 | A private or a recently seen source address | An operator at a new address would wait with the phones, which weakens a promise. Behind a balancer that translates addresses it does nothing |
 | A TCP option of the CLI | Probes and Prometheus cannot set it, and proxies remove it |
 
-The next step is that port: `acfl init` and the chart would set it for new clusters, and a node would stop accepting on the phones' port only if it has one.
+The next step would be that port: `acfl init` and the chart would set it for new clusters, and a node would stop accepting on the phones' port only if it has one.
 `TestOverloadedNodeAcceptsFewConnectionsThatItDoesNotServe` is the expected failure.
+
+## Waiting connections as file descriptors
+
+The second port was not built. With default settings `/metrics` and the probes must answer on the phones' port, and existing scripts give each node only two ports.
+
+A socket filter could drop the phones' ClientHello instead of their SYN, and so spare the operators. But the client repeats it about five times, and the node would pay for each packet.
+On loopback the sender pays, so the measurement would show a gain that a real node lacks (estimated, not tried).
+
+So the path in the process became cheaper. One goroutine accepts the backlog in batches, peeks at each ClientHello, and keeps only the descriptor (`accepted_socket.go`). A shed connection costs four system calls.
+`scripts/measure-handshake-overload` ran on an AMD EPYC machine, with three nodes on one core and generators on eight or nine. The first four pairs alternated. The runs are not verified.
+
+| | Offered | Before | After |
+|---|---|---|---|
+| Goodput | 600 | 350, 366, 407, 515 | 470, 364, 380, 366, 471, 339, 422 |
+| Of that, % | 3,000 | 126, 78, 100, 64 | 82, 103, 101, 113, 75, 94, 99 |
+| | 8,400 | 115, 67, 86, 78 | 67, 68, 101, 115, 54, 73, 92 |
+| The queue's share of the profile, % | 3,000 | 16, 14, 13 | 8, 5, 9, 8, 9, 5 |
+| | 8,400 | 20, 20, 21, 19 | 15, 18, 13, 12, 16, 17, 14 |
+
+**The goodputs show no gain: the core's speed varied more than they do.** The profiles do not depend on that, and show about 7 points less at 3,000, and 5 at 8,400.
+The epochs take about a quarter of the core at any rate, so these shares leave 90% and 80% of the goodput (computed). **85% is probably met at 5 times the capacity, and missed at 14.**
+In the one profile that was split further, 60% of the rest was `close`, which on loopback also delivers the RST to the client.
+The expected failure stays.
