@@ -23,6 +23,7 @@ So `uncounted_ranges` are separate, and exist only for a backup of the task's ow
 **Left.** A client whose first update preceded the upgrade has no such index.
 
 **Open.** A client that only the backup has counts twice until that fades: `replace_counts_clients_twice.py --later`, and the expected failure `TestClientThatOnlyTheBackupHasIsNotCountedAgain`. It preceded this fix.
-Its merged record has a sequence number and no index, but so has one that an early release erased. A backup of another task ID adds no record at all, and its groups have other IDs.
+With such a backup, a client that only the live task has is not counted, as the independent tester `upgrades` (a model) showed with `replace_omits_live_only_clients.py`. Telling the two apart needs the backup's set of clients.
+The former's merged record has a sequence number and no index, but so has one that an early release erased. A backup of another task ID adds no record at all, and its groups have other IDs.
 
 **Test.** `TestClientIsNewOnceAfterAReplacementHasRemovedAllItsUpdates`, in both formats.
