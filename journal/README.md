@@ -76,7 +76,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Group names and history](group-history.md)
 - [Replacing the base model](base-model.md)
 - [A group's size counts its clients](group-sizes.md)
-- [A drifting community keeps its ID by a swap, and not by a wait](continuation-of-a-drifting-group.md)
+- [A drifting community's ID](continuation-of-a-drifting-group.md): a bounded wait. Its swap of IDs is *replaced*
 - [Two proposed fixes that lost, and a check of missed dialects](experiments-that-lost.md)
 
 ## Training and serving

@@ -1,4 +1,6 @@
-# A drifting community keeps its ID by a swap, and not by a wait
+# A drifting community's ID: a bounded wait, and a swap that was removed
+
+**Result.** Only [the short wait](#what-remains) is in the code. The swap was built, and [removed](#why-it-was-removed) after its second tester. Commit `8519f0b8` has it, with its tests.
 
 **Problem.** A community that drifts must keep its ID, name and checkpoints (R3.5). A new dialect must not train the model of its idle language.
 When the first changed clients report, the two cases have the same updates.
@@ -10,7 +12,7 @@ When the first changed clients report, the two cases have the same updates.
 | Split at once, and leave the ID to the changed side | Not built: a dialect would take its language's name, and its clients without a signature |
 | Pass only the name to the younger group | Not built: the ID and the checkpoints are still lost |
 | Merge the younger group into the older one, with its centroid, candidate and head | Built and removed. The result had parts of both groups, which gave four bugs |
-| Swap the two IDs, then retire the empty group as usual | Chosen |
+| Swap the two IDs, then retire the empty group as usual | Built and removed; described below |
 
 **Invariant.** The clients keep their whole group: centroid, candidate, optimizer, buffer and release check. Their models become further entries of the older ID, as by an approval.
 
@@ -47,3 +49,18 @@ A private task knows no outflows. A seed stores up to 8 of them.
 | A new community of 100 took the ID and name of an idle group of 30, which had received its first updates | Clients that only passed through counted as an outflow | The group must also have lost half of its established count, which at most doubles in a day. The undoing of a merge is no outflow | `TestNewCommunityDoesNotContinueTheGroupOfItsFirstUpdates` |
 | After a continuation, the latest checkpoint was ten days old | The younger group's checkpoints ended, as in any merge | They follow the older group's earlier ones | `TestContinuationJoinsTheHistoriesOfBothGroups` |
 | After a restore, a rollback served a merged child's faulty model again | The restore did not renumber the records of descent | It does | `TestRollbackWithdrawsReleaseOfChildThatWasMergedBack` |
+
+## Why it was removed
+
+The independent tester `lineage` (a model) then found two wrong models in a rollback across a swap. The older ID's faulty entries from the time when both groups were live were not withdrawn.
+And all entries of the younger ID were, so a dialect that descended from a good one returned with its language's model (0.006 to 0.48).
+The invariant was false: while both groups train, the two histories are parallel, and no order of entry IDs makes them one. Withdrawing by version for both IDs might repair those two, but it was the fifth repair, and the bug is only a lost name.
+
+## What remains
+
+A group of up to 40 clients is not split while most of one side have come from the other with their last report, and the other has not reported since.
+That ends once `(changed clients / 48)²` times the sides' squared distance exceeds their squared radius, which estimates when the model could be worse than local training. The 48 is from two runs with a quadratic loss, in which 18 and 30 updates moved a model about a quarter and half of the way.
+The idle side's worst distance in `TestNewDialectDoesNotTrainItsIdleLanguage` is 0.15, against 0.30 for local training, and a larger group's does not rise.
+
+**Cost against the unbounded wait.** A larger community that drifts is split from itself as in 0.4.0, and can lose its ID: `TestLargeCommunityThatDriftsAsAWholeKeepsItsGroup` and `TestCommunityThatDriftsOverDaysKeepsItsGroup` are expected failures.
+So can a dialect under a rate limit and a continuous drift. For that case `TestDialectsKeepTheirGroupsWhateverTheirLag` now demands only that no group is merged and that each dialect has its own.

@@ -4,7 +4,7 @@
 
 **Cause.** The search compared new signatures with outdated ones.
 
-**The present fix** is [a continuation](../continuation-of-a-drifting-group.md). The rest of this entry describes the two attempts before it. Only the reset of the centroid remains of them.
+**The present fix** is [a bounded wait](../continuation-of-a-drifting-group.md#what-remains), which leaves the bug open for larger communities. The rest of this entry describes two earlier attempts. Only the reset of the centroid remains of them.
 
 **First fix.** If most of one side have changed their signatures, and under 4 of the other have reported since, the split is pending.
 It is tested once 4 clients report on the outdated side, and dropped once 4 of that side's clients report on the other.

@@ -63,8 +63,6 @@ func (e *Editor) recordSeparation(split grouping.Change, undone *Fold) error {
 	if err != nil {
 		return err
 	}
-	// The child's clients were never the parent's own, so it cannot continue the parent.
-	e.editSeed(split.Group, func(state *grouping.SeedState) { state.RemoveOutflow(split.Child) })
 	seed.GetState().Fold = cmp.Or(seed.GetState().Fold, &grouping.FoldRecord{})
 	seed.GetState().Fold.SeparatedChild = split.Child
 	parent := e.state.Groups[split.Group].clone()

@@ -142,6 +142,13 @@ func TestChildOfAnInheritedPauseKeepsItsModel(t *testing.T) {
 	require.True(t, identifyValues(c.selectModel(child, registry.Client{}).Offer.Model) == expected, "the child follows its parent's approval")
 }
 
+func (c *testTask) applyReviewerIntent(intent grouping.Intent) {
+	c.runEpoch(nil)
+	editor := NewEditor(c.State)
+	require.Value(editor.ApplyIntents(c.t.Context(), c.Pool, []grouping.Intent{intent}))
+	c.State = editor.GetState()
+}
+
 func TestRollbackAcrossAFoldRestoresBothSizes(t *testing.T) {
 	for _, hasDepartedClients := range []bool{false, true} {
 		c := newTestTask(t, Values{0}, testCentroids...)

@@ -205,7 +205,6 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	} else {
 		to.addClients(from.getSize())
 		to.InheritedClientCount += from.InheritedClientCount
-		to.EstablishedClientCount += min(from.EstablishedClientCount, from.getSize())
 	}
 	to.Revision++
 	to.addTransition(from.Transition)
@@ -230,7 +229,7 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 		to.CentroidMass = min(to.CentroidMass+from.CentroidMass, p.config.CentroidMemory)
 		to.ActiveAt = max(to.ActiveAt, from.ActiveAt)
 	}
-	pool := p.replaceSeeds(group.ID, next).redirectOutflows(group.ID, successorID)
+	pool := p.replaceSeeds(group.ID, next)
 	if change.Type == api.EventMerge {
 		pool = pool.redirectBoundaries(group.ID, successorID)
 	}
@@ -276,7 +275,6 @@ func (p *Pool) splitGroup(group *Seed, intent Intent, childID uint64, now float6
 	}}
 	parent.state.Support -= child.state.Support
 	child.state.inheritClients(parent.state, intent.ChildShare)
-	parent.state.addOutflow(childID, child.state.InheritedClientCount)
 	parent.state.Revision++
 	parent.state.Composite, parent.state.Locales, parent.state.OtherLocaleMass = false, nil, 0
 	err := errors.Join(checkRevision(group, intent), p.setEstimate(parent, intent.Estimate),

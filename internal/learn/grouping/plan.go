@@ -185,7 +185,6 @@ func (p *Plan) recordActivity(seed *seedPlan) {
 	countDecay := math.Exp2(-clampStatistic(p.now-state.FadedAt, 0) / p.config.RetireAfterSeconds)
 	state.scaleClientCount(countDecay)
 	state.DepartedClientCount *= countDecay
-	state.advanceOutflows(countDecay, 1/decay)
 	state.FadedAt = p.now
 	p.recordLocales(seed, decay)
 	indexes := seed.served

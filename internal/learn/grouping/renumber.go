@@ -19,9 +19,6 @@ func (s *Seed) Renumber(newIDs map[uint64]uint64, elapsedSeconds float64) *Seed 
 	for _, result := range state.SplitResults {
 		ids = append(ids, &result.Group)
 	}
-	for _, outflow := range state.Outflows {
-		ids = append(ids, &outflow.Group)
-	}
 	if fold := state.Fold; fold != nil {
 		ids = append(ids, &fold.SeparatedChild)
 	}

@@ -83,7 +83,7 @@ func (p *Pool) RestoreGroup(seed, successor *Seed, id uint64) *Pool {
 	if successor != nil {
 		p = p.revertLocales(successor, seed).EditSeed(successor.ID, func(state *SeedState) { p.returnClients(state, successor.state, seed.state) })
 	}
-	seed.ID, seed.Pinned, seed.state.Fold, seed.state.Outflows = id, !seed.state.Fold.GetIsRedundant(), nil, nil
+	seed.ID, seed.Pinned, seed.state.Fold = id, !seed.state.Fold.GetIsRedundant(), nil
 	// The successor of the seed's fold holds these.
 	seed.state.DiscardedRanges, seed.state.Aggregator = nil, aggregator.NewState()
 	if !p.IsAnchored(seed) { // An anchored seed still needs its former clients for a centroid.

@@ -103,10 +103,6 @@ func (p *Plan) countClient(update *Update, group *SeedState) {
 	if group.addClients(1 - inheritedCount); previous != nil {
 		previous.next.state.addClients(inheritedCount - remainder)
 	}
-	if previous != nil && previous.next.state != group {
-		previous.next.state.addOutflow(update.Group, remainder-inheritedCount)
-		group.addOutflow(update.PreviousGroup, inheritedCount-remainder)
-	}
 }
 
 // inheritClients gives the child of a split its share of the clients of parent.

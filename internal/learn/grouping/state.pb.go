@@ -52,10 +52,6 @@ type SeedState struct {
 	InheritedClientCount float64 `protobuf:"fixed64,221,opt,name=inherited_client_count,json=inheritedClientCount,proto3" json:"inherited_client_count,omitempty"`
 	// The absent clients of groups that were retired into this one. They name it as their previous group, and are not in client_count.
 	DepartedClientCount float64 `protobuf:"fixed64,222,opt,name=departed_client_count,json=departedClientCount,proto3" json:"departed_client_count,omitempty"`
-	// The groups to which most clients have moved from this one, largest first.
-	Outflows []*Outflow `protobuf:"bytes,223,rep,name=outflows,proto3" json:"outflows,omitempty"`
-	// The largest recent client_count. It fades as that does, and grows too slowly to count clients that only pass through.
-	EstablishedClientCount float64 `protobuf:"fixed64,225,opt,name=established_client_count,json=establishedClientCount,proto3" json:"established_client_count,omitempty"`
 	// Set only in the copy of a folded seed that a checkpoint holds.
 	Fold *FoldRecord `protobuf:"bytes,224,opt,name=fold,proto3" json:"fold,omitempty"`
 	// The time of the last update.
@@ -241,20 +237,6 @@ func (x *SeedState) GetInheritedClientCount() float64 {
 func (x *SeedState) GetDepartedClientCount() float64 {
 	if x != nil {
 		return x.DepartedClientCount
-	}
-	return 0
-}
-
-func (x *SeedState) GetOutflows() []*Outflow {
-	if x != nil {
-		return x.Outflows
-	}
-	return nil
-}
-
-func (x *SeedState) GetEstablishedClientCount() float64 {
-	if x != nil {
-		return x.EstablishedClientCount
 	}
 	return 0
 }
@@ -463,59 +445,6 @@ func (x *FoldRecord) GetSeparatedChild() uint64 {
 	return 0
 }
 
-// Outflow counts the clients that have moved to group, less those that have come from it. It fades as client_count does.
-type Outflow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	ClientCount   float64                `protobuf:"fixed64,2,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Outflow) Reset() {
-	*x = Outflow{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Outflow) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Outflow) ProtoMessage() {}
-
-func (x *Outflow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Outflow.ProtoReflect.Descriptor instead.
-func (*Outflow) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Outflow) GetGroup() uint64 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *Outflow) GetClientCount() float64 {
-	if x != nil {
-		return x.ClientCount
-	}
-	return 0
-}
-
 // Traffic measures the outages of the whole task. An interval ends once several distinct clients have sent an update in it.
 type Traffic struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -533,7 +462,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +474,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +487,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Traffic) GetIntervalStartedAt() float64 {
@@ -615,7 +544,7 @@ type Transition struct {
 
 func (x *Transition) Reset() {
 	*x = Transition{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +556,7 @@ func (x *Transition) String() string {
 func (*Transition) ProtoMessage() {}
 
 func (x *Transition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +569,7 @@ func (x *Transition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transition.ProtoReflect.Descriptor instead.
 func (*Transition) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Transition) GetFormerClientCount() uint64 {
@@ -698,7 +627,7 @@ type LocaleCount struct {
 
 func (x *LocaleCount) Reset() {
 	*x = LocaleCount{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +639,7 @@ func (x *LocaleCount) String() string {
 func (*LocaleCount) ProtoMessage() {}
 
 func (x *LocaleCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +652,7 @@ func (x *LocaleCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocaleCount.ProtoReflect.Descriptor instead.
 func (*LocaleCount) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LocaleCount) GetLocale() string {
@@ -771,7 +700,7 @@ type NeighborComparison struct {
 
 func (x *NeighborComparison) Reset() {
 	*x = NeighborComparison{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +712,7 @@ func (x *NeighborComparison) String() string {
 func (*NeighborComparison) ProtoMessage() {}
 
 func (x *NeighborComparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +725,7 @@ func (x *NeighborComparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborComparison.ProtoReflect.Descriptor instead.
 func (*NeighborComparison) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NeighborComparison) GetNeighbor() uint64 {
@@ -857,7 +786,7 @@ type BoundedGain struct {
 
 func (x *BoundedGain) Reset() {
 	*x = BoundedGain{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +798,7 @@ func (x *BoundedGain) String() string {
 func (*BoundedGain) ProtoMessage() {}
 
 func (x *BoundedGain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +811,7 @@ func (x *BoundedGain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoundedGain.ProtoReflect.Descriptor instead.
 func (*BoundedGain) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BoundedGain) GetMeanGain() float64 {
@@ -937,7 +866,7 @@ type SplitResult struct {
 
 func (x *SplitResult) Reset() {
 	*x = SplitResult{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +878,7 @@ func (x *SplitResult) String() string {
 func (*SplitResult) ProtoMessage() {}
 
 func (x *SplitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +891,7 @@ func (x *SplitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResult.ProtoReflect.Descriptor instead.
 func (*SplitResult) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SplitResult) GetGroup() uint64 {
@@ -1021,7 +950,7 @@ type DiscardedRange struct {
 
 func (x *DiscardedRange) Reset() {
 	*x = DiscardedRange{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +962,7 @@ func (x *DiscardedRange) String() string {
 func (*DiscardedRange) ProtoMessage() {}
 
 func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +975,7 @@ func (x *DiscardedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedRange.ProtoReflect.Descriptor instead.
 func (*DiscardedRange) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiscardedRange) GetGroup() uint64 {
@@ -1090,7 +1019,7 @@ type StatisticsRound struct {
 
 func (x *StatisticsRound) Reset() {
 	*x = StatisticsRound{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1031,7 @@ func (x *StatisticsRound) String() string {
 func (*StatisticsRound) ProtoMessage() {}
 
 func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1044,7 @@ func (x *StatisticsRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsRound.ProtoReflect.Descriptor instead.
 func (*StatisticsRound) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatisticsRound) GetFirstVersion() uint64 {
@@ -1155,7 +1084,7 @@ type Boundary struct {
 
 func (x *Boundary) Reset() {
 	*x = Boundary{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1096,7 @@ func (x *Boundary) String() string {
 func (*Boundary) ProtoMessage() {}
 
 func (x *Boundary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1109,7 @@ func (x *Boundary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundary.ProtoReflect.Descriptor instead.
 func (*Boundary) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Boundary) GetNeighbor() uint64 {
@@ -1224,7 +1153,7 @@ type RunningMean struct {
 
 func (x *RunningMean) Reset() {
 	*x = RunningMean{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1165,7 @@ func (x *RunningMean) String() string {
 func (*RunningMean) ProtoMessage() {}
 
 func (x *RunningMean) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1178,7 @@ func (x *RunningMean) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMean.ProtoReflect.Descriptor instead.
 func (*RunningMean) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RunningMean) GetValue() float64 {
@@ -1284,7 +1213,7 @@ type ClientValue struct {
 
 func (x *ClientValue) Reset() {
 	*x = ClientValue{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[13]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1225,7 @@ func (x *ClientValue) String() string {
 func (*ClientValue) ProtoMessage() {}
 
 func (x *ClientValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[13]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1238,7 @@ func (x *ClientValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientValue.ProtoReflect.Descriptor instead.
 func (*ClientValue) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClientValue) GetClient() uint64 {
@@ -1344,7 +1273,7 @@ type ClientShare struct {
 
 func (x *ClientShare) Reset() {
 	*x = ClientShare{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[14]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1285,7 @@ func (x *ClientShare) String() string {
 func (*ClientShare) ProtoMessage() {}
 
 func (x *ClientShare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[14]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1298,7 @@ func (x *ClientShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientShare.ProtoReflect.Descriptor instead.
 func (*ClientShare) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClientShare) GetClient() uint64 {
@@ -1397,7 +1326,7 @@ type RunningMedian struct {
 
 func (x *RunningMedian) Reset() {
 	*x = RunningMedian{}
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[15]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1338,7 @@ func (x *RunningMedian) String() string {
 func (*RunningMedian) ProtoMessage() {}
 
 func (x *RunningMedian) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_learn_grouping_state_proto_msgTypes[15]
+	mi := &file_internal_learn_grouping_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1351,7 @@ func (x *RunningMedian) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningMedian.ProtoReflect.Descriptor instead.
 func (*RunningMedian) Descriptor() ([]byte, []int) {
-	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_learn_grouping_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RunningMedian) GetValue() float64 {
@@ -1443,7 +1372,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xfe\x0f\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\x8e\x0f\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -1464,9 +1393,7 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\bfaded_at\x18\x12 \x01(\x01R\afadedAt\x12'\n" +
 	"\fclient_count\x18\xdc\x01 \x01(\x01H\x00R\vclientCount\x88\x01\x01\x125\n" +
 	"\x16inherited_client_count\x18\xdd\x01 \x01(\x01R\x14inheritedClientCount\x123\n" +
-	"\x15departed_client_count\x18\xde\x01 \x01(\x01R\x13departedClientCount\x123\n" +
-	"\boutflows\x18\xdf\x01 \x03(\v2\x16.acfl.grouping.OutflowR\boutflows\x129\n" +
-	"\x18established_client_count\x18\xe1\x01 \x01(\x01R\x16establishedClientCount\x12.\n" +
+	"\x15departed_client_count\x18\xde\x01 \x01(\x01R\x13departedClientCount\x12.\n" +
 	"\x04fold\x18\xe0\x01 \x01(\v2\x19.acfl.grouping.FoldRecordR\x04fold\x12\x1b\n" +
 	"\tactive_at\x18\f \x01(\x01R\bactiveAt\x12\x1f\n" +
 	"\vlongest_gap\x18\r \x01(\x01R\n" +
@@ -1501,10 +1428,7 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"FoldRecord\x120\n" +
 	"\x14has_departed_clients\x18\x01 \x01(\bR\x12hasDepartedClients\x12!\n" +
 	"\fis_redundant\x18\x02 \x01(\bR\visRedundant\x12'\n" +
-	"\x0fseparated_child\x18\x03 \x01(\x04R\x0eseparatedChild\"B\n" +
-	"\aOutflow\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\x04R\x05group\x12!\n" +
-	"\fclient_count\x18\x02 \x01(\x01R\vclientCount\"\xcd\x01\n" +
+	"\x0fseparated_child\x18\x03 \x01(\x04R\x0eseparatedChild\"\xcd\x01\n" +
 	"\aTraffic\x12.\n" +
 	"\x13interval_started_at\x18\x01 \x01(\x01R\x11intervalStartedAt\x12\x1f\n" +
 	"\vclient_mask\x18\x02 \x01(\x06R\n" +
@@ -1595,56 +1519,54 @@ func file_internal_learn_grouping_state_proto_rawDescGZIP() []byte {
 	return file_internal_learn_grouping_state_proto_rawDescData
 }
 
-var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_learn_grouping_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_learn_grouping_state_proto_goTypes = []any{
 	(*SeedState)(nil),          // 0: acfl.grouping.SeedState
 	(*FoldRecord)(nil),         // 1: acfl.grouping.FoldRecord
-	(*Outflow)(nil),            // 2: acfl.grouping.Outflow
-	(*Traffic)(nil),            // 3: acfl.grouping.Traffic
-	(*Transition)(nil),         // 4: acfl.grouping.Transition
-	(*LocaleCount)(nil),        // 5: acfl.grouping.LocaleCount
-	(*NeighborComparison)(nil), // 6: acfl.grouping.NeighborComparison
-	(*BoundedGain)(nil),        // 7: acfl.grouping.BoundedGain
-	(*SplitResult)(nil),        // 8: acfl.grouping.SplitResult
-	(*DiscardedRange)(nil),     // 9: acfl.grouping.DiscardedRange
-	(*StatisticsRound)(nil),    // 10: acfl.grouping.StatisticsRound
-	(*Boundary)(nil),           // 11: acfl.grouping.Boundary
-	(*RunningMean)(nil),        // 12: acfl.grouping.RunningMean
-	(*ClientValue)(nil),        // 13: acfl.grouping.ClientValue
-	(*ClientShare)(nil),        // 14: acfl.grouping.ClientShare
-	(*RunningMedian)(nil),      // 15: acfl.grouping.RunningMedian
-	(*optimizer.State)(nil),    // 16: acfl.optimizer.State
-	(*aggregator.State)(nil),   // 17: acfl.aggregator.State
+	(*Traffic)(nil),            // 2: acfl.grouping.Traffic
+	(*Transition)(nil),         // 3: acfl.grouping.Transition
+	(*LocaleCount)(nil),        // 4: acfl.grouping.LocaleCount
+	(*NeighborComparison)(nil), // 5: acfl.grouping.NeighborComparison
+	(*BoundedGain)(nil),        // 6: acfl.grouping.BoundedGain
+	(*SplitResult)(nil),        // 7: acfl.grouping.SplitResult
+	(*DiscardedRange)(nil),     // 8: acfl.grouping.DiscardedRange
+	(*StatisticsRound)(nil),    // 9: acfl.grouping.StatisticsRound
+	(*Boundary)(nil),           // 10: acfl.grouping.Boundary
+	(*RunningMean)(nil),        // 11: acfl.grouping.RunningMean
+	(*ClientValue)(nil),        // 12: acfl.grouping.ClientValue
+	(*ClientShare)(nil),        // 13: acfl.grouping.ClientShare
+	(*RunningMedian)(nil),      // 14: acfl.grouping.RunningMedian
+	(*optimizer.State)(nil),    // 15: acfl.optimizer.State
+	(*aggregator.State)(nil),   // 16: acfl.aggregator.State
 }
 var file_internal_learn_grouping_state_proto_depIdxs = []int32{
-	15, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
-	14, // 1: acfl.grouping.SeedState.centroid_clients:type_name -> acfl.grouping.ClientShare
-	16, // 2: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
-	17, // 3: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
-	12, // 4: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
-	12, // 5: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
-	2,  // 6: acfl.grouping.SeedState.outflows:type_name -> acfl.grouping.Outflow
-	1,  // 7: acfl.grouping.SeedState.fold:type_name -> acfl.grouping.FoldRecord
-	12, // 8: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
-	12, // 9: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
-	12, // 10: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
-	12, // 11: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
-	12, // 12: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
-	11, // 13: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
-	9,  // 14: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
-	10, // 15: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
-	6,  // 16: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
-	8,  // 17: acfl.grouping.SeedState.split_results:type_name -> acfl.grouping.SplitResult
-	5,  // 18: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
-	4,  // 19: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
-	3,  // 20: acfl.grouping.SeedState.traffic:type_name -> acfl.grouping.Traffic
-	7,  // 21: acfl.grouping.NeighborComparison.bounded_gains:type_name -> acfl.grouping.BoundedGain
-	13, // 22: acfl.grouping.RunningMean.rows:type_name -> acfl.grouping.ClientValue
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 0: acfl.grouping.SeedState.squared_radius:type_name -> acfl.grouping.RunningMedian
+	13, // 1: acfl.grouping.SeedState.centroid_clients:type_name -> acfl.grouping.ClientShare
+	15, // 2: acfl.grouping.SeedState.optimizer:type_name -> acfl.optimizer.State
+	16, // 3: acfl.grouping.SeedState.aggregator:type_name -> acfl.aggregator.State
+	11, // 4: acfl.grouping.SeedState.strong_alignment_share:type_name -> acfl.grouping.RunningMean
+	11, // 5: acfl.grouping.SeedState.weak_alignment_share:type_name -> acfl.grouping.RunningMean
+	1,  // 6: acfl.grouping.SeedState.fold:type_name -> acfl.grouping.FoldRecord
+	11, // 7: acfl.grouping.SeedState.usual_gap:type_name -> acfl.grouping.RunningMean
+	11, // 8: acfl.grouping.SeedState.staleness:type_name -> acfl.grouping.RunningMean
+	11, // 9: acfl.grouping.SeedState.served_loss:type_name -> acfl.grouping.RunningMean
+	11, // 10: acfl.grouping.SeedState.local_loss:type_name -> acfl.grouping.RunningMean
+	11, // 11: acfl.grouping.SeedState.worse_than_local:type_name -> acfl.grouping.RunningMean
+	10, // 12: acfl.grouping.SeedState.boundaries:type_name -> acfl.grouping.Boundary
+	8,  // 13: acfl.grouping.SeedState.discarded_ranges:type_name -> acfl.grouping.DiscardedRange
+	9,  // 14: acfl.grouping.SeedState.statistics_round:type_name -> acfl.grouping.StatisticsRound
+	5,  // 15: acfl.grouping.SeedState.neighbor_comparison:type_name -> acfl.grouping.NeighborComparison
+	7,  // 16: acfl.grouping.SeedState.split_results:type_name -> acfl.grouping.SplitResult
+	4,  // 17: acfl.grouping.SeedState.locales:type_name -> acfl.grouping.LocaleCount
+	3,  // 18: acfl.grouping.SeedState.transition:type_name -> acfl.grouping.Transition
+	2,  // 19: acfl.grouping.SeedState.traffic:type_name -> acfl.grouping.Traffic
+	6,  // 20: acfl.grouping.NeighborComparison.bounded_gains:type_name -> acfl.grouping.BoundedGain
+	12, // 21: acfl.grouping.RunningMean.rows:type_name -> acfl.grouping.ClientValue
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_learn_grouping_state_proto_init() }
@@ -1653,15 +1575,15 @@ func file_internal_learn_grouping_state_proto_init() {
 		return
 	}
 	file_internal_learn_grouping_state_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_learn_grouping_state_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_learn_grouping_state_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_learn_grouping_state_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_learn_grouping_state_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_learn_grouping_state_proto_rawDesc), len(file_internal_learn_grouping_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

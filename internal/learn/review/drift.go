@@ -7,21 +7,26 @@ import (
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
-// maxDriftSampleClients bounds the updates for which canBeDrift postpones a split.
-const maxDriftSampleClients = 24
+// fullTrainingClients is a lower estimate of the number of updates that move a model all the way to their clients' optimum.
+const fullTrainingClients = 48
 
 // canBeDrift reports whether most of one side of found have come from the other side with their last report, and the other
-// has hardly reported since. The whole community may then have drifted, and its parts would be too small to follow that.
+// has hardly reported since. The whole community may then have drifted, and a split would cost it its ID.
 //
-// Meanwhile the changed side trains the other's model. So this holds only in a small sample, and until the changed clients report again.
+// Meanwhile the changed side trains the other's model. So this holds only in a small sample, until the changed clients report again,
+// and while they cannot have moved the model further than a client is from its centroid, which is the error of local training.
 func (r *round) canBeDrift(found candidate) bool {
 	inside := found.listInside()
 	outside := excludeMembers(found.cohort.members, inside)
-	return len(found.cohort.members) <= maxDriftSampleClients && (r.hasJustLeft(inside, outside) || r.hasJustLeft(outside, inside))
+	return len(found.cohort.members) <= maxSmallSampleClients && (r.hasJustLeft(inside, outside) || r.hasJustLeft(outside, inside))
 }
 
 func (r *round) hasJustLeft(side, otherSide []*member) bool {
-	other := estimateMembers(otherSide)
+	changed, other, trainedShare := estimateMembers(side), estimateMembers(otherSide), float64(len(side))/fullTrainingClients
+	squaredShift := float64(tensor.SquaredDistance(changed.Centroid, other.Centroid)) - changed.Noise - other.Noise
+	if trainedShare*trainedShare*squaredShift > max(changed.SquaredRadius, other.SquaredRadius) {
+		return false
+	}
 	var reportTimes []float64
 	for _, m := range side {
 		if m.previous == nil {

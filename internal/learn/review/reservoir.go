@@ -193,7 +193,7 @@ func (r *reservoir) addSample(sample *Sample, arrivedAt, seenAt float64) *member
 		if isKnown {
 			if arrivedAt = m.arrivedAt; m.group != sample.Group {
 				r.groups[m.group].departureCount++
-			} else if len(r.groups[m.group].members) <= maxDriftSampleClients {
+			} else if len(r.groups[m.group].members) <= maxSmallSampleClients {
 				previous = &member{values: m.values, scale: m.scale, remainder: m.remainder, remainderScale: m.remainderScale}
 			}
 			r.removeMember(m)

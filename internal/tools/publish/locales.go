@@ -48,22 +48,10 @@ func rankLocales(manifest *api.Manifest, live []api.Group, previous map[string][
 				unpublished = append(unpublished, tag)
 			}
 		}
-		locales[tag] = keepPredecessorRanks(ids, previous[tag], manifest.Successors)
+		locales[tag] = ids
 	}
-	locales[""] = keepPredecessorRanks(locale.SortBySupport(supports), previous[""], manifest.Successors)
+	locales[""] = locale.SortBySupport(supports)
 	return locales, unpublished
-}
-
-// keepPredecessorRanks moves each merged group of ids before its successor if previousIDs has that order.
-// While both are published, the successor's model is from before the merge, and has not learned from the merged clients.
-func keepPredecessorRanks(ids, previousIDs []uint64, successors map[uint64]uint64) []uint64 {
-	for previousIndex, id := range previousIDs {
-		index, successorIndex := slices.Index(ids, id), slices.Index(ids, successors[id])
-		if successorIndex >= 0 && successorIndex < index && !slices.Contains(previousIDs[:previousIndex], successors[id]) {
-			ids = slices.Insert(slices.Delete(ids, index, index+1), successorIndex, id)
-		}
-	}
-	return ids
 }
 
 // hasLanguageMajority reports whether most locale hints of the live group id have the language and the script of tag.

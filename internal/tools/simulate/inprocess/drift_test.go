@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/acfl/acfl/api"
-	"github.com/acfl/acfl/internal/learn/review"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/xfail"
 )
@@ -59,70 +57,35 @@ func TestCommunityThatDriftsAsAWholeKeepsItsGroup(t *testing.T) {
 
 func TestCommunityThatDriftsOverDaysKeepsItsGroup(t *testing.T) {
 	for _, distance := range []float64{dialectDistance, 3} {
-		for _, changesLeader := range []bool{false, true} {
-			t.Run(fmt.Sprintf("distance %v, leader changes %t", distance, changesLeader), func(t *testing.T) {
-				t.Parallel()
-				f, other, community := newDriftFleet(t)
-				group, driftVersion := f.findGroup(community), f.backend.state.Version
-				drifted := &fleetCommunity{optimum: f.drawPoint(community.optimum, distance)}
-				for len(community.devices) > 0 {
-					moveDevices(community, drifted, 8)
-					f.runRounds(2, 6, other, community, drifted)
-					if changesLeader && len(community.devices) == 8 {
-						f.backend.reviewer = review.New(1)
-					}
-				}
-				for round := 0; round < 20 && len(f.backend.state.Groups) > 2; round++ {
-					f.runRounds(1, 12, other, drifted)
-				}
-				require.True(t, f.findGroup(drifted) == group, "the community of group %d is in group %d", group, f.findGroup(drifted))
-				if !changesLeader {
-					f.requireGroupIsKept(drifted, group, driftVersion)
-				}
-			})
-		}
-	}
-}
-
-func TestDriftingCommunityKeepsItsGroupAlthoughSomeClientsHaveLeft(t *testing.T) {
-	t.Parallel()
-	f, other, community := newDriftFleet(t)
-	group, drifted := f.findGroup(community), &fleetCommunity{optimum: f.drawPoint(community.optimum, dialectDistance)}
-	for len(community.devices) > 8 {
-		moveDevices(community, drifted, 8)
-		f.runRounds(2, 6, other, community, drifted)
-	}
-	f.runRounds(20, 12, other, drifted)
-	require.True(t, f.findGroup(drifted) == group, "the community of group %d is in group %d", group, f.findGroup(drifted))
-}
-
-func TestNewCommunityDoesNotContinueTheGroupOfItsFirstUpdates(t *testing.T) {
-	for _, distance := range []float64{dialectDistance, 1.5} {
-		t.Run(fmt.Sprint(distance), func(t *testing.T) {
+		t.Run(fmt.Sprintf("distance %v", distance), func(t *testing.T) {
 			t.Parallel()
-			f, other, host := newDriftFleet(t)
-			late := f.addCommunity(f.drawPoint(host.optimum, distance), 120, 120)
-			f.runRounds(4, 6, other, host, late)
-			group := f.findGroup(late)
-			require.True(t, group != f.findGroup(host), "the new community has no group")
-			f.runRounds(18, 12, other, late)
-			require.True(t, f.findGroup(late) == group, "the new community of group %d is in group %d", group, f.findGroup(late))
+			f, other, community := newDriftFleet(t)
+			group, drifted := f.findGroup(community), &fleetCommunity{optimum: f.drawPoint(community.optimum, distance)}
+			for len(community.devices) > 0 {
+				moveDevices(community, drifted, 8)
+				f.runRounds(4, 6, other, community, drifted)
+			}
+			require.True(t, f.measureServedDistance(drifted) < 0.15, "its model is at the distance %.2f", f.measureServedDistance(drifted))
+			require.True(xfail.Mark(t), f.findGroup(drifted) == group, "the community of group %d is in group %d", group, f.findGroup(drifted))
 		})
 	}
 }
 
-func TestDialectOfADepartedLanguageKeepsItsOwnGroup(t *testing.T) {
+func TestLargeCommunityThatDriftsAsAWholeKeepsItsGroup(t *testing.T) {
 	t.Parallel()
-	f, other, language := newDriftFleet(t)
-	dialect := &fleetCommunity{optimum: f.drawPoint(language.optimum, dialectDistance)}
-	moveDevices(language, dialect, 12)
-	f.runRounds(4, 6, other, language, dialect)
-	group := f.findGroup(dialect)
-	require.True(t, group != f.findGroup(language), "the dialect has no group")
-	f.runRounds(20, 12, other, dialect)
-	events := f.backend.events
-	require.True(t, f.findGroup(dialect) == group && events[len(events)-1].Type == api.EventRetire,
-		"the dialect of group %d is in group %d after the event %+v", group, f.findGroup(dialect), events[len(events)-1])
+	f := newDecidingFleet(t)
+	community := f.addCommunity(f.drawPoint(nil, 1), 80, 80)
+	f.trainUntilGrouped(community)
+	group := f.findGroup(community)
+	moveOptima(f.drawPoint(nil, dialectDistance), community)
+	for devices := range slices.Chunk(slices.Repeat(community.devices, 4), 10) {
+		for _, device := range devices {
+			require.NoError(t, f.backend.Upload(t.Context(), f.prepareUpload(device)))
+		}
+		f.flushEpoch(1)
+	}
+	require.True(t, f.measureServedDistance(community) < 0.15, "its model is at the distance %.2f", f.measureServedDistance(community))
+	require.True(xfail.Mark(t), f.findGroup(community) == group, "the community of group %d is in group %d", group, f.findGroup(community))
 }
 
 // In a small group, each changed client can send one update before the split.
@@ -132,7 +95,7 @@ func TestNewDialectDoesNotTrainItsIdleLanguage(t *testing.T) {
 		maxDistance                              float64
 	}{
 		{140, 20, 10, 0.13}, {140, 20, 3, 0.13}, {140, 60, 4, 0.13}, {140, 90, 6, 0.13},
-		{40, 30, 4, 0.13}, {20, 10, 2, 0.13}, {20, 10, 10, 0.13}, {24, 18, 2, 0.2},
+		{40, 30, 4, 0.13}, {40, 34, 2, 0.13}, {20, 10, 2, 0.13}, {20, 10, 10, 0.13}, {24, 18, 2, 0.2},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()

@@ -82,15 +82,15 @@ func runLaggingDialects(t *testing.T, s schedule, isTrained bool) {
 		}
 		f.flushEpoch(1)
 	}
-	// Some clients have then not reported for days, and their groups are split from them until they do.
-	if s.dialectUpdatesPerHour > 0 {
-		f.runRounds(2, 1, all...)
-	}
+	// Under a rate limit some clients do not report for days, which is the drift of TestCommunityThatDriftsOverDaysKeepsItsGroup.
+	mayChangeIDs, laterGroups := s.dialectUpdatesPerHour > 0, f.listGroups(all)
 	for _, event := range f.backend.events[eventCount:] {
-		require.True(t, event.Successor == 0 || !slices.Contains(groups, event.Group),
+		require.True(t, event.Successor == 0 || !slices.Contains(groups, event.Group) || mayChangeIDs && event.Type == api.EventRetire,
 			"group %d has ended at hour %.0f: %s", event.Group, event.TaskTimeSeconds/secondsPerHour, event.Evidence)
 	}
-	require.True(t, slices.Equal(f.listGroups(all), groups), "the communities have moved from the groups %v to %v", groups, f.listGroups(all))
+	areSeparate := len(slices.Compact(slices.Sorted(slices.Values(laterGroups)))) == len(all)
+	require.True(t, slices.Equal(laterGroups, groups) || mayChangeIDs && areSeparate,
+		"the communities have moved from the groups %v to %v", groups, laterGroups)
 	late := f.addCommunity(f.drawPoint(language.optimum, dialectDistance), 20, 20)
 	f.runRounds(4, 1, append(all, late)...)
 	require.True(t, f.findGroup(late) != f.findGroup(language), "a later dialect gets no group")
