@@ -63,4 +63,5 @@ the space for an outage already covers them. Computed for the keyboard load:
 | 12 | 11.7 | 5.4 | 28.7 |
 | 16 | 10.6 | 4.0 | 25.9 |
 
-The measured peak of a backup during a rebuild, 22.1 GB on 12 nodes, was also within the plan. The memory's excess of 7% with tenfold models was not examined.
+The measured peak of a backup during a rebuild, 22.1 GB on 12 nodes, was also within the plan. The memory's excess of 7% with tenfold models did not repeat on one machine, so it has no test:
+three nodes with the smallest setting that the manual allows, 500,000 parameters, 100 initial groups and 55 uploads a second peaked at 62 to 73% of it in 160 s (one run). That is far less load than the original's.
