@@ -40,4 +40,7 @@ The new checks found no bug in the system, which by then had the fixes for the t
 - Without working models, a buffer that is applied just once more still looks like momentum. No schedule has a private task with erasures, a named task, or an upgrade.
 - `TestPrivateScheduleWithCostlyStepsHoldsNoUpdate` failed `communities` once in 7 runs of seed 5, which CI does not run. A dialect moved from its initial seed to its parent's, without an event on either.
   It has 13 clients in the cohort, and the manual asks for about 15, but the check counts all 18. That cause is unconfirmed, so the check is unchanged.
+  It failed once more in about 215 runs, in the same way: the dialect's initial group went from 13 of its 15 updates to 3 of 22, and the reviewer had merged and retired nothing.
+  The cohort does not explain the check's verdict, since 9 to 13 of its members have reported by then in passing runs, and the check asks for 8. The rival push was the next guess, because that group is unconfirmed for the whole run.
+  But the push summed to at most 0.29 of the centroid in 37 passing runs, and with `rival_push` at 0.12 instead of 0.05 none of 21 runs failed. No run that logged its intents failed, so a refit or an operator's split is not excluded.
 - `TestTopicsAndSparseFeaturesAddFewGroups` is deterministic. With 1 of 6 seeds for its population it ends with 21 groups against a limit of 16, after only one split, so the surplus are initial seeds.

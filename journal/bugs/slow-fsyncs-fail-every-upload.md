@@ -14,4 +14,5 @@
 
 **Cost.** An upload reads that mean twice, under the store's mutex. This was not benchmarked.
 
-**Test.** `TestNodesWithFsyncsOverOneSecondStayReadyWithDefaultTimeout`. As an expected failure it allowed no error from the first slow fsync on; it now allows 90 s, and at 2.5 s one refusing node. It ran only in simulated time.
+**Test.** `TestUploadsResumeAfterFsyncsSlowDown`, whose case with 2.5 s fails without the fix. It allows errors for 90 s, and at 2.5 s one refusing node, and ran only in simulated time.
+`TestNodesWithFsyncsOverOneSecondStayReadyWithDefaultTimeout` allows none, and stays an expected failure.

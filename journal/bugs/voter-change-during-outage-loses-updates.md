@@ -33,3 +33,4 @@ The fix needs format 6, so it does not apply while a member runs 0.4.0.
 - Reading from the removed voter until the repair ends: the operator may stop that node, and it does nothing for an addition.
 
 **Tests.** `TestAnyMinorityCanBeLostAtTheMomentOfVoterChange`, of whose six cases the five with an even number of voters fail without the announcement. The tester's script, with a pause that outlasts the change, showed the bug before and passed three times after.
+`TestRemovalAlsoPublishesUpdatesOfAnOutageThatEndsDuringItsFlush` is deleted. It required the second inventory to publish an update that now has its margin instead. The new test's case with `healDelay` is that outage, and loses the disks.

@@ -9,11 +9,17 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
+
+func TestNodesWithFsyncsOverOneSecondStayReadyWithDefaultTimeout(t *testing.T) {
+	err := uploadWithSlowFsyncs(t, 2500*time.Millisecond, 0)
+	require.NoError(xfail.Mark(t), err)
+}
 
 // Uploads may time out until the nodes have measured their disks. Later only a node refuses whose syncs end over a second
 // after the majority's, and the clients then use another.
-func TestNodesWithFsyncsOverOneSecondStayReadyWithDefaultTimeout(t *testing.T) {
+func TestUploadsResumeAfterFsyncsSlowDown(t *testing.T) {
 	const adaptationDuration, uploadInterval = 90 * time.Second, 330 * time.Millisecond
 	for syncDelay, maxRefusingCount := range map[time.Duration]int{1200 * time.Millisecond: 0, 2500 * time.Millisecond: 1} {
 		t.Run(fmt.Sprint(syncDelay), func(t *testing.T) {
