@@ -14,7 +14,6 @@ Beyond the capacity, the goodput of 10 s varied from 18 to 565. [A lost zone](zo
 | Invited rounds are charged too | A fleet that ignored deferrals got both rates, over twice the limit after each publication |
 | The expected duration is a mean of three epochs, and an overdue epoch counts for the open one too | Phones and epochs share the links, so the duration is a steep function of the rate, and the better of the last two oscillated |
 | The voters report their rates, and each uses at most the majority's | A restarted node admitted 113 a second, and the others 10 |
-| The [congestion limit](congestion-limit.md) falls from a load of 288 instead of 192, and rises by 0.25% a second instead of 0.3% | On twelve machines a paced fleet got 420 to 470 a second at a p99 of 1 to 2.5 s, and an unpaced one 620 to 720 |
 
 ## The model
 
@@ -32,7 +31,6 @@ The model changed while it was used, so compare only the rows of one block.
 | *The committed model:* **the final limiter, without the margin** | 892 | 9 | 549 | 0 |
 
 A paced fleet that loses a zone had 255 refused uploads a second before, and 0.8 now.
-In `congestion_test.go`, with a capacity that falls from 750 to 400 for a fifth of the time, the last change raised the rate from 456 to 501. After a slow start it was 526 instead of 312.
 
 ## Twelve local nodes
 
@@ -43,7 +41,7 @@ Each row is one run of `scripts/measure_zone_loss.py`, and all were verified. Th
 | Before, `fa3269b0` | 336 | 8.8 | 126 | 41 | 10.6 |
 | Two budgets, the margin, and late uploads | 352 | 6.2 | 96 | 5.7 | 3.7 |
 | With the rule for overdue epochs | 345 | 5.2 | 105 | 6.3 | 4.8 |
-| **Final, `819f2af0`** | 275 | **21** | 119 | 6.9 | 6.6 |
+| Without late uploads, and with a congested load of 288 (`819f2af0`) | 275 | **21** | 119 | 6.9 | 6.6 |
 
 | 600 offered, all up | Uploads/s | Of 10 s | Of 10 s, after the first 140 s |
 |---|---|---|---|
@@ -59,7 +57,9 @@ With 167 offered and the fault, `ec18e71e` had 160 a second at a p99 of 8.7 s, a
 - **The margin.** With the planned share of 80%, it held a real fault at 150 a second while 45% of the room was free. The model had hidden that, since held updates take most of its room.
 - **Late uploads as congestion.** An upload counted once it took 0.5 s longer than the fastest, and 16 of those were a congested node. That kept the local links short of saturation.
   But the independent tester `links` (a model) showed that a constant latency looks the same: with fsyncs or round trips of 400 ms, a healthy cluster deferred up to half of its rounds.
-  `TestSlowUploadsAloneLimitNoRound` covers that. The price is the p99 of 21 s above.
+  `TestSlowUploadsAloneLimitNoRound` covers that.
+- **A congested load of 288 instead of 192.** On twelve machines a paced fleet got 420 to 470 a second at a p99 of 1 to 2.5 s, and an unpaced one 620 to 720.
+  In `congestion_test.go` the higher threshold raised the rate from 456 to 501, but on real nodes it showed no gain, and gave the p99 of 21 s above.
 - A rate between the accepted one and the limit by space was no better in the model than a longer mean.
 - An unlimited share for a node while the cluster is below its rate let all waiting clients pass after each dip.
 

@@ -9,7 +9,7 @@ import (
 const (
 	// The limit falls by congestedDecay a second, and otherwise rises by recoveryGrowth. Their ratio is about the share
 	// of the time for which a node stays congested. The growth is slow because a phone uploads long after its invitation.
-	congestedDecay, recoveryGrowth = 0.03, 0.0025
+	congestedDecay, recoveryGrowth = 0.03, 0.003
 	// A node with under idleLoad of the congested load is far from its capacity, so the limit came from a stall.
 	// It then rises by idleGrowth.
 	idleLoad, idleGrowth = 1.0 / 6, 0.1

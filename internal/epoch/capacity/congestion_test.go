@@ -7,7 +7,7 @@ import (
 )
 
 // congestedRequestCount uploads of 0.8 MB in progress congest 7 nodes.
-const congestedRequestCount = 288
+const congestedRequestCount = 192
 
 // fleetModel is a cluster that serves uploads from a queue, and a fleet that uploads between half of and 1.5 times
 // trainingSeconds after an invitation.

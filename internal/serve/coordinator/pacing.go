@@ -93,7 +93,7 @@ func (c *Coordinator) paceClient(
 // getCapacity combines the limits by which checkUploadCapacity refuses an upload.
 func (c *Coordinator) getCapacity(state *catalog.State) pacing.Capacity {
 	limit, load := c.Capacity.GetLimit(), float64(c.requestLoad.Load())
-	congestionRate := c.congestion.AddSample(time.Now(), c.Ledger.GetView().Counters.Accepted, load/rateLimitingLoad)
+	congestionRate := c.congestion.AddSample(time.Now(), c.Ledger.GetView().Counters.Accepted, load/congestedLoad)
 	limit.UpdatesPerSecond = min(limit.UpdatesPerSecond, congestionRate)
 	limit.Pressure = max(limit.Pressure, computePressure(load, congestedLoad, checkInHardLimit))
 	combined := pacing.Capacity{UpdatesPerSecond: limit.UpdatesPerSecond, Pressure: limit.Pressure, Reason: api.DeferralCapacity}
