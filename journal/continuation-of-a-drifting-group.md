@@ -30,7 +30,7 @@ The engine decides when it applies a retirement. The reviewer lost its three tim
 Their errors rose from 0.47 to 0.58 on average. So a group of up to 24 clients is not split while the previous signatures of one side lie on the other, and that has not reported since.
 The errors are then 0.48. The rule is a function of the sample, which keeps a previous signature in such groups, and it ends with the changed clients' next report.
 At worst, 18 of 24 clients moved the others' model from 0.05 to 0.15 (local training: 0.30). With a limit of 40 clients, 30 moved it to 0.33, which is why the limit is lower.
-Under a rate limit, clients that have not reported for days are still split off until they do. The errors there were no worse (0.37 against 0.42), and `TestDialectsKeepTheirGroupsWhateverTheirLag` now lets them report before it compares the IDs.
+Under a rate limit, clients that have not reported for days are still split off until they do. The errors there were no worse (0.37 against 0.42).
 
 A drift of all communities then showed three cases in which the ID was still lost: the outflow lacked the clients that the split itself had moved, the emptied group's size still had them, and the child had not released yet.
 `TestSharedDriftMovesNoDialectToAnotherGroup` covers them. At 1.5 times the dialects' distance a day they still fall to their language, since their centroids do not follow it by day (`TestFastSharedDriftMovesNoDialectToAnotherGroup`).
@@ -39,8 +39,7 @@ A drift of all communities then showed three cases in which the ID was still los
 Until the older group would retire, the community has the younger ID. That takes up to 7 days if 4 or more of its clients have left for good.
 A private task knows no outflows. A seed stores up to 8 of them.
 
-**Tests.** `TestCommunityThatDriftsAsAWholeKeepsItsGroup` no longer demands that there is no event. `TestCommunityThatDriftsOverDaysKeepsItsGroup` now passes, also across a leader change.
-`TestDialectOfADepartedLanguageKeepsItsOwnGroup` is the control, and `TestContinuationJoinsTheHistoriesOfBothGroups` has the rollback.
+With the swap, `TestCommunityThatDriftsOverDaysKeepsItsGroup` passed, also across a leader change. The tests of the swap that this entry names were removed with it.
 
 ## Found by the independent tester `swaps` (a model)
 
@@ -63,4 +62,4 @@ That ends once `(changed clients / 48)²` times the sides' squared distance exce
 The idle side's worst distance in `TestNewDialectDoesNotTrainItsIdleLanguage` is 0.15, against 0.30 for local training, and a larger group's does not rise.
 
 **Cost against the unbounded wait.** A larger community that drifts is split from itself as in 0.4.0, and can lose its ID: `TestLargeCommunityThatDriftsAsAWholeKeepsItsGroup` and `TestCommunityThatDriftsOverDaysKeepsItsGroup` are expected failures.
-So can a dialect under a rate limit and a continuous drift. For that case `TestDialectsKeepTheirGroupsWhateverTheirLag` now demands only that no group is merged and that each dialect has its own.
+So can a dialect under a rate limit and a continuous drift. For that case `TestDialectsKeepTheirGroupsWhateverTheirLag` now demands that no group is merged and that each dialect has its own, and its former demand of unchanged IDs is an expected failure.

@@ -9,15 +9,6 @@ import (
 	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// newDriftFleet returns two trained communities, of which a test changes the second.
-func newDriftFleet(t *testing.T) (f *fleet, other, community *fleetCommunity) {
-	f = newDecidingFleet(t)
-	other, community = f.addCommunity(f.drawPoint(nil, 1), 60, 60), f.addCommunity(f.drawPoint(nil, 1), 40, 40)
-	f.trainUntilGrouped(other, community)
-	f.runRounds(4, 6, other, community)
-	return f, other, community
-}
-
 // moveDevices gives the first count devices of source the data of target.
 func moveDevices(source, target *fleetCommunity, count int) {
 	for _, device := range source.devices[:count] {
@@ -27,46 +18,63 @@ func moveDevices(source, target *fleetCommunity, count int) {
 	moveOptima(make([]float32, fleetParameterCount), target)
 }
 
-// requireGroupIsKept fails unless community is in group, which is one of two and has a checkpoint from before driftVersion.
-func (f *fleet) requireGroupIsKept(community *fleetCommunity, group, driftVersion uint64) {
-	f.t.Helper()
-	groups := f.backend.state.Groups
-	require.True(f.t, f.findGroup(community) == group && len(groups) == 2,
-		"the community of group %d is in group %d of %d", group, f.findGroup(community), len(groups))
-	require.True(f.t, groups[group].Checkpoints[0].Version <= driftVersion, "the group has no checkpoint from before the drift")
-	require.True(f.t, f.measureServedDistance(community) < 0.15, "its model is at the distance %.2f", f.measureServedDistance(community))
-}
-
 func TestCommunityThatDriftsAsAWholeKeepsItsGroup(t *testing.T) {
-	for _, returningCount := range []int{1, 3, 6, 12, 20} {
+	for _, returningCount := range []int{1, 3, 6, 12} {
 		t.Run(fmt.Sprintf("%d clients an epoch", returningCount), func(t *testing.T) {
 			t.Parallel()
-			f, other, community := newDriftFleet(t)
-			group, driftVersion := f.findGroup(community), f.backend.state.Version
+			f := newDecidingFleet(t)
+			other, community := f.addCommunity(f.drawPoint(nil, 1), 60, 60), f.addCommunity(f.drawPoint(nil, 1), 40, 40)
+			f.trainUntilGrouped(other, community)
+			f.runRounds(4, 6, other, community)
+			group, eventCount := f.findGroup(community), len(f.backend.events)
 			moveOptima(f.drawPoint(nil, 0.4), community)
 			for devices := range slices.Chunk(slices.Repeat(community.devices, 3), returningCount) {
 				for _, device := range append(slices.Clone(devices), other.devices[f.random.IntN(len(other.devices))]) {
 					require.NoError(t, f.backend.Upload(t.Context(), f.prepareUpload(device)))
 				}
-				f.flushEpoch(0.25)
+				f.flushEpoch(1)
 			}
-			f.requireGroupIsKept(community, group, driftVersion)
+			require.True(t, f.findGroup(community) == group && len(f.backend.events) == eventCount,
+				"the community of group %d is in group %d after the events %+v", group, f.findGroup(community), f.backend.events[eventCount:])
 		})
 	}
+}
+
+func TestClientsThatDriftApartAreSplitOnceTheOthersReport(t *testing.T) {
+	t.Parallel()
+	f := newDecidingFleet(t)
+	language := f.addCommunity(f.drawPoint(nil, 1), 60, 60)
+	dialect := f.addCommunity(slices.Clone(language.optimum), 20, 20)
+	f.runRounds(12, 6, language, dialect)
+	require.True(t, len(f.backend.state.Groups) == 1, "one community has %d groups", len(f.backend.state.Groups))
+	moveOptima(f.drawPoint(nil, dialectDistance), dialect)
+	f.runRounds(2, 2, dialect)
+	f.runRounds(1, 2, language)
+	require.True(t, f.findGroup(dialect) != f.findGroup(language), "the dialect has no group")
 }
 
 func TestCommunityThatDriftsOverDaysKeepsItsGroup(t *testing.T) {
 	for _, distance := range []float64{dialectDistance, 3} {
 		t.Run(fmt.Sprintf("distance %v", distance), func(t *testing.T) {
 			t.Parallel()
-			f, other, community := newDriftFleet(t)
+			f := newDecidingFleet(t)
+			other, community := f.addCommunity(f.drawPoint(nil, 1), 60, 60), f.addCommunity(f.drawPoint(nil, 1), 40, 40)
+			f.trainUntilGrouped(other, community)
+			f.runRounds(4, 6, other, community)
 			group, drifted := f.findGroup(community), &fleetCommunity{optimum: f.drawPoint(community.optimum, distance)}
+			oldestVersion := f.backend.state.Version
 			for len(community.devices) > 0 {
-				moveDevices(community, drifted, 8)
+				for _, device := range community.devices[:8] {
+					device.community, drifted.devices = drifted, append(drifted.devices, device)
+				}
+				community.devices = community.devices[8:]
+				moveOptima(make([]float32, fleetParameterCount), drifted)
 				f.runRounds(4, 6, other, community, drifted)
 			}
+			checkpoints := f.backend.state.Groups[f.findGroup(drifted)].Checkpoints
 			require.True(t, f.measureServedDistance(drifted) < 0.15, "its model is at the distance %.2f", f.measureServedDistance(drifted))
-			require.True(xfail.Mark(t), f.findGroup(drifted) == group, "the community of group %d is in group %d", group, f.findGroup(drifted))
+			require.True(xfail.Mark(t), f.findGroup(drifted) == group && checkpoints[0].Version <= oldestVersion,
+				"the community of group %d is in group %d of %d", group, f.findGroup(drifted), len(f.backend.state.Groups))
 		})
 	}
 }
@@ -86,6 +94,20 @@ func TestLargeCommunityThatDriftsAsAWholeKeepsItsGroup(t *testing.T) {
 	}
 	require.True(t, f.measureServedDistance(community) < 0.15, "its model is at the distance %.2f", f.measureServedDistance(community))
 	require.True(xfail.Mark(t), f.findGroup(community) == group, "the community of group %d is in group %d", group, f.findGroup(community))
+}
+
+func TestDialectWhoseSplitWaitsDoesNotTrainItsIdleLanguage(t *testing.T) {
+	t.Parallel()
+	f := newDecidingFleet(t)
+	language := f.addCommunity(f.drawPoint(nil, 1), 120, 120)
+	dialect := f.addCommunity(slices.Clone(language.optimum), 20, 20)
+	f.runRounds(12, 6, language, dialect)
+	formerDistance := f.measureServedDistance(language)
+	moveOptima(f.drawPoint(nil, dialectDistance), dialect)
+	f.runRounds(42, 1.0/3, dialect)
+	distance := f.measureServedDistance(language)
+	require.True(t, distance < formerDistance+0.1,
+		"the distance of the language's model rose from %.2f to %.2f", formerDistance, distance)
 }
 
 // In a small group, each changed client can send one update before the split.

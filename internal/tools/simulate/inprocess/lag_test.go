@@ -2,6 +2,7 @@ package inprocess
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/review"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 	"github.com/acfl/acfl/internal/tools/simulate"
 )
 
@@ -88,12 +90,17 @@ func runLaggingDialects(t *testing.T, s schedule, isTrained bool) {
 		require.True(t, event.Successor == 0 || !slices.Contains(groups, event.Group) || mayChangeIDs && event.Type == api.EventRetire,
 			"group %d has ended at hour %.0f: %s", event.Group, event.TaskTimeSeconds/secondsPerHour, event.Evidence)
 	}
+	liveGroups := slices.Collect(maps.Keys(f.backend.state.Groups))
 	areSeparate := len(slices.Compact(slices.Sorted(slices.Values(laterGroups)))) == len(all)
 	require.True(t, slices.Equal(laterGroups, groups) || mayChangeIDs && areSeparate,
 		"the communities have moved from the groups %v to %v", groups, laterGroups)
 	late := f.addCommunity(f.drawPoint(language.optimum, dialectDistance), 20, 20)
 	f.runRounds(4, 1, append(all, late)...)
 	require.True(t, f.findGroup(late) != f.findGroup(language), "a later dialect gets no group")
+	if mayChangeIDs {
+		hasEnded := slices.ContainsFunc(groups, func(id uint64) bool { return !slices.Contains(liveGroups, id) })
+		require.True(xfail.Mark(t), !hasEnded && slices.Equal(laterGroups, groups), "the groups %v have become %v", groups, laterGroups)
+	}
 }
 
 func (f *fleet) listGroups(communities []*fleetCommunity) (groups []uint64) {
