@@ -11,7 +11,8 @@
 
 The stored statistics name their task and model. A withdrawal, a lost body or a downgrade therefore needs no code to delete them.
 
-A state of 0.4.0 repeats its last comparison once. Until then it kept weights without statistics, as the independent tester `outlets` (a model) showed with `upgraded_selection_lacks_statistics.py`.
+A state of 0.4.0 evaluates its model once more, if the device has data. Until then it kept weights without statistics, as the independent tester `outlets` (a model) showed with `upgraded_selection_lacks_statistics.py`.
+A first fix emptied its list of tried models, so a call without data replaced an evaluated model. The independent tester `upgrades` (a model) found that with `upgraded_selection_replaces_model_without_data.py`.
 
 | Rejected | Objection |
 |---|---|

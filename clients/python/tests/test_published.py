@@ -259,3 +259,11 @@ def test_unrecognized_state_file_is_renamed_and_a_locked_one_is_kept(host):
     with closing(State(host.state_file)), pytest.raises(acfl.AcflError, match="locked"):
         host.select_model()
     assert host.load_value() == 9
+
+
+def test_device_without_data_keeps_the_model_that_the_previous_release_evaluated(host):
+    host.publish_models({1: 3, 2: 9})
+    host.select_model()
+    with closing(State(host.state_file)) as state:
+        state.set_values({"base_url": None})
+    assert host.select_model(None) == ("incumbent", 2, 9)

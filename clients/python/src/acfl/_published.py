@@ -195,13 +195,15 @@ def _decide_model(
     candidates, tried = store.manifest.list_candidates(
         locale, max_candidates, own_group, store.tried
     )
-    if all(group.model.sha256 in store.tried for group in candidates):
+    has_untried_model = any(group.model.sha256 not in store.tried for group in candidates)
+    if not (has_untried_model or (store.may_lack_statistics and incumbent)):
         return
     known = {*store.tried, incumbent.sha256 if incumbent else None}
     new_groups = [group for group in candidates if group.model.sha256 not in known]
     initial = evaluate_body(store.bodies["initial"], store.manifest.shared_files["initial"].sha256)
     if initial.loss == math.inf:
-        _decide_without_data(store, locale, candidates[0])
+        if has_untried_model:
+            _decide_without_data(store, locale, candidates[0])
         return
     evaluations: dict[ModelSource, _Evaluation] = {"initial": initial}
     if incumbent is not None:
@@ -263,8 +265,9 @@ class _Store:
         self._statistics_body: bytes | None = state.get_value("statistics")
         self.bodies: dict[str, bytes] = {}
         self.incumbent: _Incumbent | None = None
-        # Release 0.4.0 stored no statistics with its choice, so that is made again.
-        self.tried: list[str] = json.loads(state.get_value("tried", "[]")) if self.base_url else []
+        # Release 0.4.0 stored no base_url, and no statistics with its choice.
+        self.may_lack_statistics = self.base_url is None
+        self.tried: list[str] = json.loads(state.get_value("tried", "[]"))
         if text := state.get_value("incumbent"):
             incumbent = _Incumbent(**json.loads(text))
             if (body := self._cache.load_body("incumbent", incumbent.sha256)) is None:
