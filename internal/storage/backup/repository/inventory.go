@@ -113,7 +113,7 @@ func (c Contents) classifyTask(ctx context.Context, task *TaskBackups) {
 	latestID, recordedID := getLast(task.IDs), getLast(entry.BackupIDs)
 	isRecorded = isRecorded && latestID <= recordedID
 	for _, id := range entry.BackupIDs {
-		if !slices.Contains(task.IDs, id) && !task.isPrunable(ctx, id, entry.SettledID) {
+		if !slices.Contains(task.IDs, id) && !task.isPrunable(ctx, id, entry) {
 			task.LostIDs = append(task.LostIDs, id)
 		}
 	}
@@ -145,21 +145,22 @@ func (c Contents) classifyTask(ctx context.Context, task *TaskBackups) {
 	}
 }
 
-// isPrunable reports whether a deletion explains the absence of the backup id from an inventory with settledID.
+// isPrunable reports whether a deletion explains the absence of the backup id that entry lists.
 //
 // A deletion removes the marker first, and follows a later backup whose manifest announces it.
-func (t *TaskBackups) isPrunable(ctx context.Context, id, settledID string) bool {
+func (t *TaskBackups) isPrunable(ctx context.Context, id string, entry inventoryEntry) bool {
 	if slices.ContainsFunc(t.runs, func(listed run) bool { return listed.id == id && listed.hasMarker }) {
 		return false
 	}
 	first, _ := slices.BinarySearch(t.IDs, id)
-	for index, laterID := range t.IDs[first:] {
-		if laterID <= settledID {
+	for _, laterID := range t.IDs[first:] {
+		// An ID is the start of a run, so a lower one can complete later.
+		if laterID <= entry.SettledID && slices.Contains(entry.BackupIDs, laterID) {
 			continue
 		}
 		// An unreadable manifest is reported by itself, or has just been deleted.
 		m, err := t.readManifest(ctx, laterID+manifestSuffix)
-		if err != nil || m.KeepCount == nil || 0 < *m.KeepCount && *m.KeepCount <= index+1 {
+		if err != nil || m.KeepCount == nil || 0 < *m.KeepCount && *m.KeepCount <= len(t.IDs)-first {
 			return true
 		}
 	}

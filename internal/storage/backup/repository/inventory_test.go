@@ -2,12 +2,14 @@ package repository
 
 import (
 	"context"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -54,4 +56,23 @@ func TestExactlyTheBackupsThatNoCommandHasDeletedAreLost(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestDeletionByASlowerConcurrentRunIsNoLoss(t *testing.T) {
+	store, task := newMemoryStore(), testTask{series: Series{TaskID: "task"}}
+	r, series := store.getRepository(), []Series{task.series}
+	listTasks := func(context.Context) (api.TaskList, error) {
+		return api.TaskList{Tasks: []api.TaskSummary{{Name: r.Task, TaskID: task.series.TaskID}}}, nil
+	}
+	require.Value(r.WriteBackup(t.Context(), task.writeBackup, 2))
+	// A later run ends while this one waits for the cluster, and its inventory stays.
+	require.Value(r.WriteBackup(t.Context(), func(ctx context.Context, knownDigests blob.Manifest, output io.Writer) error {
+		change := Change{BackupID: require.Value(r.WriteBackup(ctx, task.writeBackup, 2)).ID}
+		change.DeletedIDs = require.Value(r.Prune(ctx, series, 2))
+		require.NoError(t, WriteInventory(ctx, store, map[string]Change{r.Task: change}, listTasks))
+		return task.writeBackup(ctx, knownDigests, output)
+	}, 2))
+	deletedIDs := require.Value(r.Prune(t.Context(), series, 2))
+	lostIDs := require.Value(ReadContents(t.Context(), store)).FindTask(r.Task).LostIDs
+	require.True(t, len(deletedIDs) == 1 && len(lostIDs) == 0, "%v are deleted and %v lost, expected 1 and 0", deletedIDs, lostIDs)
 }
