@@ -147,6 +147,31 @@ def test_failed_round_leaves_no_withdrawn_model_in_the_learner(
     assert loaded_values[-1] == expected
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="run_round ignores a withdrawal that an earlier ask_to_train received",
+)
+@pytest.mark.usefixtures("task")
+def test_failed_round_after_ask_to_train_leaves_no_withdrawn_model(open_client, offers, proxy):
+    def withdraw_incumbent(request):
+        reply = offers.replace_offer(request)
+        if "Acfl-Incumbent" in request.headers:
+            reply.headers["Acfl-Withdrawn"] = "1"
+        return reply
+
+    learner, loaded_values = DistanceLearner(), []
+    learner.load_model = lambda parameters: loaded_values.append(parameters["weight"].item())
+    with open_client() as client:
+        offers.value = 9
+        acfl.run_round(client, learner)
+        proxy.forward_request, offers.value, learner.step = withdraw_incumbent, 5, math.nan
+        client.ask_to_train()
+        with pytest.raises(ValueError, match="diverged"):
+            acfl.run_round(client, learner)
+    assert loaded_values[-1] == 0
+
+
 def test_device_without_data_takes_offer(run_round):
     run_round(9)
     learner = DistanceLearner()

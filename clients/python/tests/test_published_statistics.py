@@ -104,3 +104,23 @@ def test_model_that_the_previous_release_selected_gets_the_statistics(published_
         state.set_values({"base_url": None, "statistics": None})
     model = acfl.select_model(published_host.url, published_host.state_file, evaluate)
     assert_equal_models(model.parameters, expected.parameters)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="accepting a new manifest stores base_url, which cancels the pending estimate",
+)
+def test_call_without_data_keeps_the_estimate_of_statistics_pending(published_host):
+    learner = TorchLearner(create_module(), compute_losses, BATCHES)
+    evaluate = partial(learner.evaluate_all_data, config={})
+    expected = acfl.select_model(published_host.url, published_host.state_file, evaluate)
+    # Release 0.4.0 stored neither value.
+    with closing(State(published_host.state_file)) as state:
+        state.set_values({"base_url": None, "statistics": None})
+    path = published_host.directory / "manifest.json"
+    manifest = json.loads(path.read_text())
+    path.write_text(json.dumps(manifest | {"sequence": manifest["sequence"] + 1}))
+    acfl.select_model(published_host.url, published_host.state_file, lambda _: None)
+    model = acfl.select_model(published_host.url, published_host.state_file, evaluate)
+    assert_equal_models(model.parameters, expected.parameters)

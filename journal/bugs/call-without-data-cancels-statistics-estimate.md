@@ -1,0 +1,11 @@
+# A call without data cancels the estimate of statistics for a state of 0.4.0
+
+**Found by** the independent tester `finals` (a model): `call_without_data_ends_statistics_repair.py`.
+
+**Symptom.** After the upgrade, one `select_model` call without data read a rewritten manifest. Later calls with data kept the model without its running statistics, at a loss of 5.8 against the initial model's 0.88.
+
+**Cause.** [The earlier fix](selection-with-frozen-statistics.md) recognizes a state of 0.4.0 by its missing `base_url`. Accepting a changed manifest stores `base_url`, even if the call estimates nothing.
+
+**Status.** Open.
+
+**Test.** `test_call_without_data_keeps_the_estimate_of_statistics_pending` is an expected failure.
