@@ -13,7 +13,7 @@ const fullTrainingClients = 48
 // canBeDrift reports whether most of one side of found have come from the other side with their last report, and the other
 // has hardly reported since. The whole community may then have drifted, and a split would cost it its ID.
 //
-// Meanwhile the changed side trains the other's model. So this holds only in a small sample, until the changed clients report again,
+// Meanwhile the changed side trains the other's model. So this holds only in a small sample, until a few of that side report again,
 // and while they cannot have moved the model further than a client is from its centroid, which is the error of local training.
 func (r *round) canBeDrift(found candidate) bool {
 	inside := found.listInside()
@@ -40,7 +40,7 @@ func (r *round) hasJustLeft(side, otherSide []*member) bool {
 	}
 	changedAt := grouping.ComputeMedian(reportTimes)
 	confirmingMembers := slices.DeleteFunc(slices.Clone(otherSide), func(m *member) bool { return m.seenAt < changedAt })
-	return 2*len(reportTimes) > len(side) && len(confirmingMembers) < minSideClients
+	return 2*len(reportTimes) > len(side) && len(side)-len(reportTimes) < minSideClients && len(confirmingMembers) < minSideClients
 }
 
 // estimateDriftedCentroid returns the mean of group's latest clients if its centroid is further from that than they are, or nil.

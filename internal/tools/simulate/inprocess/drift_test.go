@@ -142,6 +142,31 @@ func TestNewDialectDoesNotTrainItsIdleLanguage(t *testing.T) {
 	}
 }
 
+func TestFrequentClientsOfANewDialectDoNotProlongTheWaitOfItsSplit(t *testing.T) {
+	for _, frequentCount := range []int{2, 3, 5, 7} {
+		t.Run(fmt.Sprint(frequentCount), func(t *testing.T) {
+			t.Parallel()
+			f := newDecidingFleet(t)
+			language := f.addCommunity(f.drawPoint(nil, 1), 40, 40)
+			f.runRounds(12, 6, language)
+			dialect := &fleetCommunity{optimum: f.drawPoint(language.optimum, 0.6)}
+			moveDevices(language, dialect, 16)
+			batches := slices.Collect(slices.Chunk(dialect.devices, 4))
+			for range 40 {
+				batches = append(batches, dialect.devices[:frequentCount])
+			}
+			for _, devices := range batches {
+				for _, device := range devices {
+					require.NoError(t, f.backend.Upload(t.Context(), f.prepareUpload(device)))
+				}
+				f.flushEpoch(1.0 / 3)
+				distance := f.measureServedDistance(language)
+				require.True(t, distance < 0.2, "the distance of the language's model is %.2f", distance)
+			}
+		})
+	}
+}
+
 // runSharedDrift moves a language and two dialects for five days, by dailyDistance a day. The dialects report only at night.
 // It returns their groups before that, and after each day's drift.
 func runSharedDrift(t *testing.T, dailyDistance float64) (groups [][]uint64) {
