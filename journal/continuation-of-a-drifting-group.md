@@ -57,8 +57,8 @@ The invariant was false: while both groups train, the two histories are parallel
 
 ## What remains
 
-A group of up to 40 clients is not split while all but three of one side have come from the other with their last report, and the other has not reported since.
-That ends once `(changed clients / 48)²` times the sides' squared distance exceeds their squared radius, which estimates when the model could be worse than local training. The 48 is from two runs with a quadratic loss, in which 18 and 30 updates moved a model about a quarter and half of the way.
+A group of up to 40 clients is not split while most of one side have come from the other with their last report, and the other has not reported since.
+That ends once `(updates since their change / 48)²` times the sides' squared distance exceeds their squared radius, which estimates when the model could be worse than local training. The 48 is from two runs with a quadratic loss, in which 18 and 30 updates moved a model about a quarter and half of the way.
 The idle side's worst distance in `TestNewDialectDoesNotTrainItsIdleLanguage` is 0.15, against 0.30 for local training, and a larger group's does not rise.
 
 **Cost against the unbounded wait.** A larger community that drifts is split from itself as in 0.4.0, and can lose its ID: `TestLargeCommunityThatDriftsAsAWholeKeepsItsGroup` and `TestCommunityThatDriftsOverDaysKeepsItsGroup` are expected failures.

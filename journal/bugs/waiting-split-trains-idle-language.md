@@ -17,8 +17,9 @@ A dialect whose clients each report once was not helped at all. No rule serves b
 ## Frequent clients prolonged the wait
 
 The independent tester `finals` (a model) changed 18 of 40 clients, of which 8 kept reporting. No split came for 18 hours, and the idle side's excess loss rose to 0.38.
-The wait held while *most* of a side had just changed, so a minority could train the model without end. It now ends once four clients of that side have not just changed, which is fewer than a release needs by default.
-Counting only the clients whose previous signature is on their new side changed nothing, since a client that repeats its signature has no previous one.
+The bound on the wait counted the changed clients, so a minority of them could train the model without end. It now counts the group's updates since their change.
 
-The tester's script passed 3 of 3, and its control. `TestFrequentClientsOfANewDialectDoNotProlongTheWaitOfItsSplit` failed before, at distances of up to 0.61.
-**Cost.** The script of R3.5 passed 4 of 5 runs instead of 5 of 5. No tester has tried this change.
+**Failed attempts.** Ending the wait once four clients had a previous signature on their new side changed nothing, since a client that repeats its signature has no previous one.
+Ending it once four or five had not just changed passed the tester's script, but split a drifting dialect with sparse reports from itself.
+
+**Test.** The tester's script passed 3 of 3. `TestFrequentClientsOfANewDialectDoNotProlongTheWaitOfItsSplit` failed before, at distances of up to 0.61. No tester has tried this change.

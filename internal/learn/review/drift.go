@@ -13,8 +13,8 @@ const fullTrainingClients = 48
 // canBeDrift reports whether most of one side of found have come from the other side with their last report, and the other
 // has hardly reported since. The whole community may then have drifted, and a split would cost it its ID.
 //
-// Meanwhile the changed side trains the other's model. So this holds only in a small sample, until a few of that side report again,
-// and while they cannot have moved the model further than a client is from its centroid, which is the error of local training.
+// Meanwhile the changed side trains the other's model. So this holds only in a small sample, until the changed clients report again,
+// and while the updates since their change cannot have moved the model further than a client is from its centroid, which is the error of local training.
 func (r *round) canBeDrift(found candidate) bool {
 	inside := found.listInside()
 	outside := excludeMembers(found.cohort.members, inside)
@@ -22,11 +22,7 @@ func (r *round) canBeDrift(found candidate) bool {
 }
 
 func (r *round) hasJustLeft(side, otherSide []*member) bool {
-	changed, other, trainedShare := estimateMembers(side), estimateMembers(otherSide), float64(len(side))/fullTrainingClients
-	squaredShift := float64(tensor.SquaredDistance(changed.Centroid, other.Centroid)) - changed.Noise - other.Noise
-	if trainedShare*trainedShare*squaredShift > max(changed.SquaredRadius, other.SquaredRadius) {
-		return false
-	}
+	changed, other, updateCount := estimateMembers(side), estimateMembers(otherSide), len(side)
 	var reportTimes []float64
 	for _, m := range side {
 		if m.previous == nil {
@@ -35,12 +31,17 @@ func (r *round) hasJustLeft(side, otherSide []*member) bool {
 		own := estimateMembers(excludeMembers(side, []*member{m}))
 		m.previous.decodeSignature(r.buffer)
 		if float64(tensor.SquaredDistance(r.buffer, other.Centroid))-other.Noise < float64(tensor.SquaredDistance(r.buffer, own.Centroid))-own.Noise {
-			reportTimes = append(reportTimes, m.seenAt)
+			reportTimes, updateCount = append(reportTimes, m.seenAt), max(updateCount, r.getSample(m.group).reportCount-m.reportIndex)
 		}
+	}
+	squaredShift := float64(tensor.SquaredDistance(changed.Centroid, other.Centroid)) - changed.Noise - other.Noise
+	trainedShare := float64(updateCount) / fullTrainingClients
+	if trainedShare*trainedShare*squaredShift > max(changed.SquaredRadius, other.SquaredRadius) {
+		return false
 	}
 	changedAt := grouping.ComputeMedian(reportTimes)
 	confirmingMembers := slices.DeleteFunc(slices.Clone(otherSide), func(m *member) bool { return m.seenAt < changedAt })
-	return 2*len(reportTimes) > len(side) && len(side)-len(reportTimes) < minSideClients && len(confirmingMembers) < minSideClients
+	return 2*len(reportTimes) > len(side) && len(confirmingMembers) < minSideClients
 }
 
 // estimateDriftedCentroid returns the mean of group's latest clients if its centroid is further from that than they are, or nil.

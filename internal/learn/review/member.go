@@ -25,6 +25,8 @@ type member struct {
 	remainder      []byte
 	remainderScale float32
 	seenAt         float64
+	// reportIndex is the reportCount of the group's sample before the client's last report.
+	reportIndex int
 	// previous has the signature that the client's last report has replaced, if both were in the same small sample.
 	previous *member
 	// logDistance is the logarithm of the squared distance from the winner when the member last competed,

@@ -29,7 +29,9 @@ const (
 
 // groupSample is the sampled clients of one group, with the state of its review schedule.
 type groupSample struct {
-	members []*member // oldest first
+	// reportCount includes the repeated reports of a client.
+	reportCount int
+	members     []*member // oldest first
 	// arrivalCount counts the signatures that were new to this sample.
 	arrivalCount int
 	// departureCount counts the members that moved to another group or expired.
@@ -205,6 +207,8 @@ func (r *reservoir) addSample(sample *Sample, arrivedAt, seenAt float64) *member
 		m.previous = nil
 	}
 	m.seenAt, m.exampleCount, m.hasCompeted = seenAt, sample.ExampleCount, false
+	m.reportIndex = r.getSample(sample.Group).reportCount
+	r.getSample(sample.Group).reportCount++
 	r.getSample(sample.Group).addDistance(sample.SquaredDistance, m.exampleCount)
 	r.storeMember(m, sample.Outcome)
 	r.evictionRate *= 1 - 1.0/runningMeanMemory

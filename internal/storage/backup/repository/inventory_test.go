@@ -61,8 +61,8 @@ func TestExactlyTheBackupsThatNoCommandHasDeletedAreLost(t *testing.T) {
 func TestDeletionByASlowerConcurrentRunIsNoLoss(t *testing.T) {
 	store, task := newMemoryStore(), testTask{series: Series{TaskID: "task"}}
 	r, series := store.getRepository(), []Series{task.series}
-	listTasks := func(context.Context) (api.TaskList, error) {
-		return api.TaskList{Tasks: []api.TaskSummary{{Name: r.Task, TaskID: task.series.TaskID}}}, nil
+	listTasks := func(ctx context.Context) (api.TaskList, error) {
+		return api.TaskList{Tasks: []api.TaskSummary{{Name: r.Task, TaskID: task.series.TaskID}}}, ctx.Err()
 	}
 	require.Value(r.WriteBackup(t.Context(), task.writeBackup, 2))
 	// A later run ends while this one waits for the cluster, and its inventory stays.

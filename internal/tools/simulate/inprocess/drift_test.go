@@ -143,7 +143,7 @@ func TestNewDialectDoesNotTrainItsIdleLanguage(t *testing.T) {
 }
 
 func TestFrequentClientsOfANewDialectDoNotProlongTheWaitOfItsSplit(t *testing.T) {
-	for _, frequentCount := range []int{2, 3, 5, 7} {
+	for _, frequentCount := range []int{2, 4, 5, 7} {
 		t.Run(fmt.Sprint(frequentCount), func(t *testing.T) {
 			t.Parallel()
 			f := newDecidingFleet(t)
