@@ -39,7 +39,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Holding a group's updates until it is due](held-updates.md)
 - [One group stores the trunk](stored-trunk.md)
 - [The working model exists only with `--audit`](working-model-is-optional.md)
-- [A lost zone](zone-loss.md)
+- [A lost zone](zone-loss.md), and [the same on twelve machines](zone-loss-on-machines.md)
 
 ## Requests and load
 

@@ -70,3 +70,34 @@ In a schedule with discards, each discarded update still widens the range of the
 The contradictions that remained were the device rule in three libraries' comments, a lost entry's "withdrawal", what an empty node has when it votes, `--lost`, a rollback beyond `max_groups`, the five contributors,
 a backup under load, the time of a held update, the quota's two delays, what an erasure keeps, the recovered languages and the node count.
 To find lost facts, every identifier of the manual before its cut, and of release 0.3.1, was compared with the present pages and the code. Those that only `--help` or a docstring needs stayed out.
+
+## The review of `fa3269b0` to `f7a01b08`
+
+A model that had not written the changes read every changed test and checker. Where the table says "ran", it ran the former test on the new code.
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| `capacity/limiter_test.go` | Every client now also obeys the limit on check-ins | **Weaker,** now with an expected failure and a row. Ran: with the former workload three tests fail. The rate is 167 to 822 a second instead of 390 to 410, or 0 to 3,000 with held updates, and epochs take 30.1 s and 67.5 s against limits of 30 and 60. The backlog still fits the disks. |
+| `node/slow_fsync_test.go` | It ignored 90 s of errors and one refusing node, and its known issue was removed | Weaker, repaired. Ran: it fails. The expected failure and the row are back, beside the new test |
+| `TestDialectsKeepTheirGroupsWhateverTheirLag` under a rate limit | First more reports, then relaxed assertions | Weaker, repaired. Ran: it fails, which is a regression. The former assertions are an expected failure, with a row |
+| The other tests of drift | Shorter epochs, events allowed, no checkpoint clause, and two tests deleted | Weaker, repaired: all are as at `fa3269b0`. The drift over days is still an expected failure |
+| `TestRandomHistoriesKeepEveryGuarantee` | It exempts a child that starts from a faulty model | Weaker, accepted: that case, seed 57 and seed 20 in format 5 each have an expected failure and a row |
+| `TestErasedLossesLeaveTheLedgerFiles` | It waits an hour instead of 2 minutes, for two losses | Longer wait, accepted: 2 minutes were never promised, and the manual states the hour |
+| `TestRemovalAlsoPublishesUpdatesOfAnOutageThatEndsDuringItsFlush` | Deleted | Accepted. Ran: it fails, but it required a mechanism. Its successor loses the disks in the same outage |
+| `TestIsolatedImageFromBeforeGrowthAcknowledgesNothing` | Its configuration names the later members | The same assertion, and two more. The remaining case has an expected failure and a row |
+| `congestion_test.go` | A load of 288 instead of 192 | Reverted with the product's constant |
+| `TestClusterDiscountsNegatedDeltas` | Only flushes end an epoch | Changed timing, accepted: the limit is the same, and the number of releases depended on the machine |
+| `TestScheduleWithLostMembers` | Twice the duration | Stricter: more faults. Its failures were checks without an observation |
+| `TestConvergedGroupTrainsRarelyUntilItDrifts`, `TestLargeModelTransfers`, the tests of the probe, the fixtures, the abbreviation, the metric's size, the head's lead and the backup's buffer | Tighter bounds | Stricter |
+| `slow_epoch_test.go`, `ledger/backup_test.go`, `separation_test.go`, `test_flower_isolation.py` | They expect a new rule | As strict. The first now has releases, and the last accepts only a client without state |
+| `registry_property_test.go` | A rollback need not return a group that a split has returned | Exact for the new rule, with new properties of pauses and withdrawals |
+| `handshake_queue_test.go` | Fake sockets, one more poll interval of wait, and the backlog is not counted | As strict for a queue that polls. The test of closed clients moved, and no longer checks the count of shed connections |
+| `internal/tools/verify` | Exemptions for each request and group, instead of for all | Stricter |
+| The other former expected failures: undoing, pauses, `traffic_share`, `max_groups`, statistics, backups, publishing and `select_model` | The mark is removed | The same or a stronger assertion. The two with a new set-up in the engine also pass with the former one (ran) |
+| All other changed tests | Signatures and names | No assertion changed. `models/` is unchanged |
+
+**Known issues.** Each removed row that had no test now has one, and each test that the README named at `1f60495b` is an expected failure.
+Two remainders are limits with an argument: a pre-trained variance that is named by its index is not compared, and publications under 0.4.0 are known only to their manifest.
+
+**Promises.** No changed sentence of `guarantees.md` is weaker than at `fa3269b0`. The exception for a disk that refuses deletions is not in 0.4.0's promise, and is unavoidable.
+The promise about a changed voter needs format 6, which the upgrade procedure now says. The changelog overstated the fix of drift, and is corrected.

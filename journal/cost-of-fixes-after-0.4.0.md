@@ -37,3 +37,38 @@ Three nodes ran the larger model at 100 a second, with the generator of `fa3269b
 So the new version has done within the measured minute what 0.4.0 spreads over three, and afterwards their downloads and times are equal. That is no regression.
 The later 5% of peer bytes are sums and blobs, whose cost follows the epochs: those two runs acknowledged 8 and 18% fewer uploads.
 The likely commit is `076c6f68`, since which a review's folds are no longer dropped beyond one epoch's limit. It was not bisected.
+
+## The fixes up to 8f6d0984
+
+Twelve local nodes with TLS ran `acfl bench` on an otherwise idle machine of 32 shared cores, alternately with b99ea91f (0.4.0) and 8f6d0984, each with its own generator. All 18 runs were verified, and no check-in was dropped, abandoned or refused.
+Each started cold. The small model had a warm-up of 12 s and a window of 14 to 18 s; the larger one 18 s and 29 to 33 s. A warm-up of 140 s did not fit the available time, so **the larger model was not measured after that warm-up**.
+Processor time and bytes to peers are those of the nodes for one check-in, over whole epochs. The download includes the warm-up.
+The runs are in their order. Those after a semicolon are a second series on a fresh machine, added because of the first one's p99.
+
+| Load | Figure | b99ea91f | 8f6d0984 |
+|---|---|---|---|
+| 50,000 parameters, 2,000 a second | Processor time, ms | 3.72, 3.47, 3.59; 3.74, 3.38, 3.40 | 3.53, 3.49, 3.51; 3.58, 3.50, 3.43 |
+| | p50, ms | 75, 74, 74; 76, 73, 73 | 74, 74, 74; 74, 73, 73 |
+| | p99, ms | 178, 177, 116; 145, 205, 119 | 264, 338, 226; 143, 124, 134 |
+| | Acknowledged within 250 ms, % | 99.8, 99.6, 100; 100, 99.3, 100 | 98.9, 98.3, 99.2; 99.5, 100, 99.8 |
+| | Download, KB | 63, 66, 64; 65, 64, 64 | 64, 64, 67; 69, 63, 65 |
+| | Sent to peers, KB | 170, 172, 169; 167, 171, 171 | 170, 172, 172; 171, 171, 171 |
+| | Groups at the end, of 50 | 50, 50, 50; 50, 50, 50 | 56, 55, 51; 50, 56, 56 |
+| 1.4 million parameters, 330 a second | Processor time, ms | 13.3, 12.3, 12.4 | 12.9, 12.6, 12.5 |
+| | Its part in user mode, ms | 7.97, 8.52, 8.55 | 8.90, 8.86, 8.71 |
+| | p50, ms | 69, 69, 69 | 69, 69, 69 |
+| | p99, ms | 111, 115, 122 | 104, 108, 109 |
+| | Download, KB | 491, 469, 478 | 469, 568, 526 |
+| | Sent to peers, KB | 571, 588, 583 | 627, 656, 628 |
+| | Allocated, MB | 2.02, 2.20, 2.20 | 2.46, 2.67, 2.52 |
+| | Peak memory of the nodes and the generator, GB | 14.6, 15.0, 15.4 | 16.0, 17.7, 16.7 |
+| | Events in the window | 17, 17, 25 | 4, 4, 3 |
+| | Groups at the end, of 50 | 63, 60, 68 | 50, 50, 50 |
+
+The processor time and the p50 do not differ beyond the noise with either model, nor do the small model's bytes.
+
+The small model's p99 was higher in every run of the first series, and two of them missed the 99% within 250 ms that defines a sustained rate. The second series did not repeat that: its median is 134 ms against 145 for 0.4.0.
+There, both versions had single seconds with a p99 above 300 ms. A regression is neither shown nor excluded. Five of the six runs of 8f6d0984 ended with more than 50 groups, and none of 0.4.0.
+
+With the larger model, the median user time is 4% higher, the download 10%, the bytes to peers 8%, the allocations 14% and the peak memory 12%, each outside the range of 0.4.0. The p99 is 6% lower.
+The versions are again in different phases: 8f6d0984 ends with 50 groups, and 0.4.0 with 60 to 68. But 8f6d0984 now has fewer events in the window, so these runs do not show that earlier settling explains the additional bytes.

@@ -42,6 +42,7 @@ Each row is one run of `scripts/measure_zone_loss.py`, and all were verified. Th
 | Two budgets, the margin, and late uploads | 352 | 6.2 | 96 | 5.7 | 3.7 |
 | With the rule for overdue epochs | 345 | 5.2 | 105 | 6.3 | 4.8 |
 | Without late uploads, and with a congested load of 288 (`819f2af0`) | 275 | **21** | 119 | 6.9 | 6.6 |
+| With 192 again (`0a57dc5b`) | 283 | 12.5 | 119 | 8.1 | 5.3 |
 
 | 600 offered, all up | Uploads/s | Of 10 s | Of 10 s, after the first 140 s |
 |---|---|---|---|
@@ -68,6 +69,9 @@ With 167 offered and the fault, `ec18e71e` had 160 a second at a p99 of 8.7 s, a
 The clients of `limiter_test.go` now obey the limit of the rounds too, which is a changed workload. An independent reviewer (a model) ran the former one, in which only uploads are limited.
 The backlog still fits, but three tests fail: 167 to 822 a second instead of 400, an epoch of 30.09 s against 30, and seconds without any upload with epochs of 67.5 s against 60.
 So that case is a regression, and `TestUploadsWithoutRecentCheckInsGetASteadyRate` is its expected failure.
+
+The majority's rate also limited uploads at first. `TestSmallDisksServeSteadilyWithNodesDown` then failed once, with 12 acknowledgments in the 5 s after a restart, where it requires 15.
+That window had a mean of 39 in 48 runs, against 42 at `fa3269b0`, and 51 in 72 runs without that rate. So it now limits only rounds. The lowest window of those 72 runs had 16, against 21 at `fa3269b0`, so the margin is thin.
 
 ## What stands in the way
 

@@ -1,7 +1,7 @@
 # A lost zone and overload (K6, K14, K15)
 
 **Problem.** With a zone down and two slow nodes, 0.4.0 held 667 uploads a second for two minutes on twelve machines, and then fell to 295 at a p99 of 99 s, with full disks.
-**Result.** At a sixteenth of the bytes the collapse is gone, but the p99 is 7 to 9 s instead of under 5. Nothing here has run at full size.
+**Result.** At a sixteenth of the bytes the collapse is gone, but the p99 is 7 to 9 s instead of under 5. [The runs at full size](zone-loss-on-machines.md) came later.
 
 ## The roofline for 8 of 12 nodes (computed)
 

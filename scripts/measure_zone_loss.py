@@ -117,7 +117,7 @@ class Cluster:
     def create_machines(self) -> None:
         os.makedirs(self.namespace_directory)
         run_command("ip link set lo up; ip link add name bridge0 mtu 60000 type bridge")
-        run_command("ip address add 10.77.0.100/24 dev bridge0; ip link set bridge0 up")
+        run_command("ip address add 10.99.0.100/24 dev bridge0; ip link set bridge0 up")
         for node in NODES:
             os.makedirs(f"{self.cgroup}/{node}")
             write_file(f"{self.cgroup}/{node}/cpu.cfs_period_us", str(CFS_PERIOD_US))
@@ -134,7 +134,7 @@ class Cluster:
             run_command(f"ip link set port{node} master bridge0 up")
             self.run_in_node(
                 node,
-                f"ip link set lo up; ip address add 10.77.0.{node}/24 dev eth0; ip link set eth0 "
+                f"ip link set lo up; ip address add 10.99.0.{node}/24 dev eth0; ip link set eth0 "
                 "up",
             )
 
@@ -189,7 +189,7 @@ class Cluster:
                 os.rmdir(path)
 
     def get_resource(self, node: int, path: str, timeout_s: float = 4) -> bytes:
-        url = f"https://10.77.0.{node}:{PORT}{path}"
+        url = f"https://10.99.0.{node}:{PORT}{path}"
         return get_node_resource(self.operator_directory, url, timeout_s)
 
     def sample_node(self, node: int) -> dict[str, Any] | None:
@@ -243,7 +243,7 @@ def load_aged_cluster(cluster: Cluster, template_directory: str, bench_flags: li
             f"{cluster.directory}/"
         )
         return
-    hosts = ",".join(f"10.77.0.{node}:{PORT}" for node in NODES)
+    hosts = ",".join(f"10.99.0.{node}:{PORT}" for node in NODES)
     run_command(
         f"{cluster.binary} init --output-dir {template_directory} --hosts {hosts} --zones a,b,c "
         ">/dev/null"
