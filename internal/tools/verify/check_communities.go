@@ -106,10 +106,21 @@ func (p windowPair) computeShare(group uint64) float64 {
 	return max(p.previous.computeShare(p.community, group), p.current.computeShare(p.community, group))
 }
 
+func (p windowPair) containsEvent(event api.Event) bool {
+	return event.Version >= p.previous.firstEpoch && event.Version <= p.current.lastEpoch
+}
+
 func (p windowPair) hasEvent(events []api.Event, matches func(api.Event) bool) bool {
-	return slices.ContainsFunc(events, func(event api.Event) bool {
-		return event.Version >= p.previous.firstEpoch && event.Version <= p.current.lastEpoch && matches(event)
-	})
+	return slices.ContainsFunc(events, func(event api.Event) bool { return p.containsEvent(event) && matches(event) })
+}
+
+func (p windowPair) describeEvents(events []api.Event) (descriptions []string) {
+	for _, event := range events {
+		if p.containsEvent(event) {
+			descriptions = append(descriptions, fmt.Sprintf("%d: %s", event.Version, event.Description))
+		}
+	}
+	return descriptions
 }
 
 func (p windowPair) isOperatorMerge(event api.Event) bool {
@@ -186,8 +197,8 @@ func checkCommunities(history *History, result *CheckResult) {
 				ownedSince[community] = 0
 			default:
 				if previous.lastEpoch+1 >= ownedSince[community]+settledEpochCount || pair.hasEvent(history.Events, pair.isForeignMerge) {
-					result.addViolation("community %d lost its group; its groups' updates by community were %s, then %s",
-						community, previous.describeGroups(community), current.describeGroups(community))
+					result.addViolation("community %d lost its group; its groups' updates by community were %s, then %s; the events were %q",
+						community, previous.describeGroups(community), current.describeGroups(community), pair.describeEvents(history.Events))
 				}
 				ownedSince[community] = 0
 			}
