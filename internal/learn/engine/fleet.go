@@ -15,8 +15,12 @@ import (
 // recordMetrics ignores a report that does not decode, which must not stall its epoch.
 func (e *Epoch) recordMetrics(state *check.State, report check.Report) {
 	var decoded metric.Report
-	if json.Unmarshal(report.Metrics, &decoded) == nil {
-		state.Metrics = state.Metrics.AddReport(report.Client, decoded, e.previous.Pool.GetConfig().MinReleaseClients, e.taskTime)
+	switch minClientCount := e.previous.Pool.GetConfig().MinReleaseClients; {
+	case json.Unmarshal(report.Metrics, &decoded) != nil:
+	case e.previous.HasEarlierReleaseMember:
+		state.Metrics = state.Metrics.AddRunningReport(report.Client, decoded, minClientCount)
+	default:
+		state.Metrics = state.Metrics.AddReport(report.Client, decoded, minClientCount, e.taskTime)
 	}
 }
 

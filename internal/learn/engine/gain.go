@@ -26,6 +26,10 @@ func (e *Epoch) stepGain(seed *grouping.Seed, group *Group, population check.Pop
 			Neighbor: gain.RunnerUp, ClientCount: uint32(gain.ClientCount), MeanGain: gain.Mean, StandardError: gain.StandardError,
 			StartedAt: gain.StartedAt, BoundedGains: state.NeighborComparison.GetBoundedGains(),
 		}
+		// Release 0.4.0 would add no trial to its lag, and would keep its bound after a change of the runner-up.
+		if e.previous.HasEarlierReleaseMember {
+			group.Check.Gain.Pending = nil
+		}
 	} else if state.NeighborComparison == nil && isMeasurable && (runnerUp != 0 || !group.Head.ID.IsInitial()) {
 		// Without one the reviewer takes the clients for ones that report no losses, and merges without a measurement.
 		state.NeighborComparison = &grouping.NeighborComparison{StartedAt: e.taskTime}

@@ -10,6 +10,7 @@ package metric
 //go:generate protoc --proto_path=../../.. --go_out=../../.. --go_opt=paths=source_relative internal/learn/metric/state.proto
 
 import (
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -38,6 +39,20 @@ type Report struct {
 
 // AddReport returns the state after the report of client at task time now. It modifies the receiver, which may be nil.
 func (s *State) AddReport(client uint64, report Report, minClientCount int, now float64) *State {
+	return s.addReport(client, report, minClientCount, func(s *State, _ float64) { s.addValues(client, report.Values, minClientCount, now) })
+}
+
+// AddRunningReport is AddReport while release 0.4.0 can also modify the state. That would keep the samples, the weights and
+// the next sums unchanged, so they would no longer describe the shown sums. This counts each round instead, and stores none of them.
+func (s *State) AddRunningReport(client uint64, report Report, minClientCount int) *State {
+	return s.addReport(client, report, minClientCount, func(s *State, maxCount float64) {
+		for _, name := range slices.Sorted(maps.Keys(report.Values)) {
+			s.ensureMean(name).addRunningRow(&Row{Client: client, Value: report.Values[name]}, minClientCount, maxCount)
+		}
+	})
+}
+
+func (s *State) addReport(client uint64, report Report, minClientCount int, addValues func(s *State, maxCount float64)) *State {
 	if s == nil || report.SettingsVersion > s.SettingsVersion {
 		s = &State{SettingsVersion: report.SettingsVersion, ClientMask: make([]byte, maskBitCount/8)}
 	} else if report.SettingsVersion < s.SettingsVersion {
@@ -53,7 +68,7 @@ func (s *State) AddReport(client uint64, report Report, minClientCount int, now 
 		s.ensureMean(failurePrefix+string(reason)).addRunningRow(row, minClientCount, maxCount)
 	}
 	if len(report.Values) > 0 {
-		s.addValues(client, report.Values, minClientCount, now)
+		addValues(s, maxCount)
 	}
 	return s
 }
