@@ -33,10 +33,10 @@ import (
 // Each node plans an epoch itself. So the version in the names of the steps must rise, with the ledger's format version, in every
 // release that changes the plan: a node of another release then refuses the work, and no epoch mixes two plans.
 var (
-	methodSumSlice          = transport.Method{Name: "epoch.v5.SumSlice", Background: true}
-	methodGetPartialSums    = transport.Method{Name: "epoch.v5.GetPartialSums", Background: true, HasLargeReply: true}
-	methodGetSamples        = transport.Method{Name: "epoch.v5.GetSamples", Background: true, HasLargeReply: true}
-	methodAdvanceSeeds      = transport.Method{Name: "epoch.v5.AdvanceSeeds", Background: true, HasLargeReply: true}
+	methodSumSlice          = transport.Method{Name: "epoch.v5.SumSlice", Background: true, IsRepeatable: true}
+	methodGetPartialSums    = transport.Method{Name: "epoch.v5.GetPartialSums", Background: true, IsRepeatable: true, HasLargeReply: true}
+	methodGetSamples        = transport.Method{Name: "epoch.v5.GetSamples", Background: true, IsRepeatable: true, HasLargeReply: true}
+	methodAdvanceSeeds      = transport.Method{Name: "epoch.v5.AdvanceSeeds", Background: true, IsRepeatable: true, HasLargeReply: true}
 	methodProbeLinks        = transport.Method{Name: "epoch.v1.ProbeLinks"}
 	methodEcho              = transport.Method{Name: "epoch.v1.Echo", Bulk: true}
 	methodIsRetentionOpen   = transport.Method{Name: "epoch.v1.IsRetentionOpen"}

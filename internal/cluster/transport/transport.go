@@ -5,7 +5,7 @@
 // connections and on as many background connections. So consensus traffic never
 // queues behind payloads, nor payloads behind an epoch's transfers. Requests
 // travel on the dialer's connections, and replies return on the same one.
-// Nothing is retransmitted: a failed call may or may not have been handled.
+// A failed call may or may not have been handled. Only a call of a repeatable method is sent again.
 package transport
 
 import (
@@ -76,6 +76,8 @@ type Method struct {
 	Background bool
 	// HasLargeReply lets the reply exceed MaxBodyBytes. It is for a method whose reply grows with the model or the load.
 	HasLargeReply bool
+	// IsRepeatable sends a call again if its connection fails, unless the peer is down. The handler must be idempotent.
+	IsRepeatable bool
 }
 
 // Handler serves one call in its own goroutine. It owns request, and may keep
@@ -312,13 +314,19 @@ func (t *Transport) Call(ctx context.Context, to uint64, m Method, parts ...[]by
 	if to == t.options.NodeID {
 		return t.invokeHandler(ctx, to, m.Name, appendParts(bufferpool.Get(SumLengths(parts))[:0], parts))
 	}
-	lane := t.selectLane(to, m, false)
-	if lane == nil {
-		return nil, fmt.Errorf("call %s on node %d: %w", m.Name, to, t.describeFailure(to))
+	for repetitionCount := 0; ; repetitionCount++ {
+		lane := t.selectLane(to, m, false)
+		if lane == nil {
+			return nil, fmt.Errorf("call %s on node %d: %w", m.Name, to, t.describeFailure(to))
+		}
+		reply, err := lane.callMethod(ctx, m, parts)
+		t.metrics.addMethodBytes(unqualified, SumLengths(parts)+len(reply))
+		// A saturated link breaks a connection now and then, which must not discard a whole epoch's work.
+		// One fault can break every lane, and a lane may notice that only when it is used.
+		if !m.IsRepeatable || !errors.Is(err, ErrUnreachable) || repetitionCount == bulkLaneCount {
+			return reply, err
+		}
 	}
-	reply, err := lane.callMethod(ctx, m, parts)
-	t.metrics.addMethodBytes(unqualified, SumLengths(parts)+len(reply))
-	return reply, err
 }
 
 // Send queues a one-way message without blocking, and returns false if it was

@@ -29,7 +29,7 @@ const (
 // of the chunk, or else its fragments. A corrupt record counts as absent. Only a probe fails for any other
 // read error, which may be transient.
 var (
-	fetchMethod = transport.Method{Name: "blob.fetch.2", Bulk: true}
+	fetchMethod = transport.Method{Name: "blob.fetch.2", Bulk: true, IsRepeatable: true}
 	probeMethod = transport.Method{Name: "blob.probe.1", Bulk: true}
 )
 

@@ -32,7 +32,7 @@ const (
 //	+-----------+---------+--------+----------+------+-----
 //	| purpose 1 | stamp 8 | key 32 | length 4 | body | further records
 //	+-----------+---------+--------+----------+------+-----
-var storeMethod = transport.Method{Name: "blob.store.2", Background: true}
+var storeMethod = transport.Method{Name: "blob.store.2", Background: true, IsRepeatable: true}
 
 const requestHeaderBytes, recordHeaderBytes = 9, 36
 

@@ -38,7 +38,7 @@ const defaultCacheBytes = 1 << 30
 var (
 	storeMethod = transport.Method{Name: "payload.store.2", Bulk: true}
 	// No client waits for a fetch, and an epoch starts thousands at once.
-	fetchMethod = transport.Method{Name: "payload.fetch.2", Background: true}
+	fetchMethod = transport.Method{Name: "payload.fetch.2", Background: true, IsRepeatable: true}
 )
 
 // Options configures a Store.
