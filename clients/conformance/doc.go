@@ -26,7 +26,11 @@
 //	                    "decide 0 1 0", with a local baseline, and a metric of that name and sum and the count 4.
 //	                    REASON is "none" without a deferral, and the three counts are of the calls of each callback.
 //	                    FAILURE is "none", "no_data" for a device without training data, or the callback that fails
-//	                    with "injected": "signature", "training", "evaluation" or "metrics"
+//	                    with "injected": "signature", "training", "evaluation" or "metrics". In Python and Java it can
+//	                    be FIRST-LAST, the numbers of the learner's calls that fail, from 1
+//	learner             "learner VALUE" for the model that paced has left in the learner. Only Python and Java have it
+//	reopen              "ok"; the next command creates a new client, and the learner stays. Only Python and Java have it
+//	ask                 "ok"; it asks whether to train. Only Python has it, whose separate ask names the incumbent
 //	measure TOKENS      "measured SEQUENCE SOURCE TOTAL NEEDED HELD_OUT"; a new client's round with a bigram model. The
 //	                    numbers are the CPU nanoseconds of the process, of the signature, the training and the
 //	                    device rule, and of the passes on held-out data. Only Go and Java have it

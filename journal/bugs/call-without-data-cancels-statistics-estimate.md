@@ -1,4 +1,4 @@
-# A call without data cancels the estimate of statistics for a state of 0.4.0
+# A call without data cancelled the estimate of statistics for a state of 0.4.0
 
 **Found by** the independent tester `finals` (a model): `call_without_data_ends_statistics_repair.py`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** [The earlier fix](selection-with-frozen-statistics.md) recognizes a state of 0.4.0 by its missing `base_url`. Accepting a changed manifest stores `base_url`, even if the call estimates nothing.
 
-**Status.** Open.
+**Fix.** Every choice stores its statistics, even if there are none. An incumbent without that row is evaluated again, so only an estimate ends the wait, and the flag is gone.
 
-**Test.** `test_call_without_data_keeps_the_estimate_of_statistics_pending` is an expected failure.
+**Test.** `test_call_without_data_keeps_the_estimate_of_statistics_pending`.

@@ -41,6 +41,8 @@ final class Driver {
   private static Options options;
   private static Assignment assignment;
   private static long clockOffsetSeconds;
+  // That of the last command paced. It holds the application's model.
+  private static ConstantLearner pacedLearner = new ConstantLearner(0, 0);
 
   private static class ConstantLearner implements Learner {
     private final float step;
@@ -105,11 +107,20 @@ final class Driver {
 
     private <T> T recordCall(String callback, T result) {
       callCounts.merge(callback, 1, Integer::sum);
-      if (callback.equals(failure)) {
+      int number = callCounts.values().stream().mapToInt(count -> count).sum();
+      String[] range = failure.split("-");
+      boolean isInRange =
+          range.length == 2 && Integer.parseInt(range[0]) <= number && number <= Integer.parseInt(range[1]);
+      if (callback.equals(failure) || isInRange) {
         // It must not count as a failure of the library's storage.
         throw new UncheckedIOException(new IOException("injected"));
       }
       return result;
+    }
+
+    @Override
+    public void loadParameters(Map<String, float[]> parameters, Map<String, Tensor> frozen) {
+      super.loadParameters(recordCall("load", parameters), frozen);
     }
 
     @Override
@@ -265,6 +276,14 @@ final class Driver {
       clockOffsetSeconds = Long.parseLong(words[1]);
       return "ok";
     }
+    if (words[0].equals("learner")) {
+      return "learner " + pacedLearner.parameters.get("w")[0];
+    }
+    if (words[0].equals("reopen")) {
+      client.close();
+      client = null;
+      return "ok";
+    }
     if (words[0].equals("frozen")) {
       return "frozen " + sumFrozenBytes(client.getReference().getFrozenTensors());
     }
@@ -279,6 +298,8 @@ final class Driver {
     if (words[0].equals("paced")) {
       var metric = new Metric(Double.parseDouble(words[3]), 4);
       var learner = new CountingLearner(words[1], Map.of(words[2], metric));
+      ((ConstantLearner) learner).parameters = pacedLearner.parameters;
+      pacedLearner = learner;
       RoundResult result = client.runRound(learner);
       return String.format(
           "paced %d %d %s %s %d %d %d; %s",

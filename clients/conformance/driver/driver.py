@@ -4,7 +4,8 @@ import os
 import sys
 import time
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 from functools import cached_property
 from itertools import count
 from pathlib import Path
@@ -45,6 +46,9 @@ class DistanceLearner(ConstantLearner):
 
 
 class PacedLearner(DistanceLearner):
+    # w[0] of the application's model, which outlasts each round.
+    model_value = np.nan
+
     def __init__(self, failure: str, metric: str, total: str) -> None:
         super().__init__("0", "1", "0")
         self.failure, self.metrics = failure, {metric: (float(total), 4)}
@@ -52,8 +56,22 @@ class PacedLearner(DistanceLearner):
 
     def record_call(self, name: str) -> None:
         self.call_counts[name] += 1
-        if name == self.failure:
+        first, _, last = self.failure.partition("-")
+        if name == self.failure or (last and int(first) <= self.call_counts.total() <= int(last)):
             raise ValueError("injected")
+
+    def load_model(self, parameters: acfl.Parameters) -> None:
+        self.record_call("load")
+        PacedLearner.model_value = parameters["w"].flat[0]
+
+    @contextmanager
+    def preserve_model(self) -> Iterator[None]:
+        value = PacedLearner.model_value
+        try:
+            yield
+        except BaseException:
+            PacedLearner.model_value = value
+            raise
 
     def compute_signature(self, reference: acfl.Reference, config: Any) -> Any:
         self.record_call("signature")
@@ -64,6 +82,7 @@ class PacedLearner(DistanceLearner):
         return super().train(parameters, config)
 
     def evaluate(self, parameters: acfl.Parameters, config: Any) -> float:
+        PacedLearner.model_value = parameters["w"].flat[0]
         self.record_call("evaluation")
         return super().evaluate(parameters, config)
 
@@ -147,6 +166,14 @@ class Driver:
             is_open, path = "client" in vars(self), Path(sys.argv[3], "state")
             stored = self.client.load_deployment() if is_open else acfl.load_deployment(path)
             return f"deployed {stored.parameters['w'].flat[0] if stored else 'none'}"
+        if name == "learner":
+            return f"learner {PacedLearner.model_value}"
+        if name == "ask":
+            self.client.ask_to_train()
+            return "ok"
+        if name == "reopen":
+            vars(self).pop("client").close()
+            return "ok"
         if name in ("select", "selected"):
             return select_model(*arguments)
         if name == "frozen":

@@ -147,11 +147,6 @@ def test_failed_round_leaves_no_withdrawn_model_in_the_learner(
     assert loaded_values[-1] == expected
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="run_round ignores a withdrawal that an earlier ask_to_train received",
-)
 @pytest.mark.usefixtures("task")
 def test_failed_round_after_ask_to_train_leaves_no_withdrawn_model(open_client, offers, proxy):
     def withdraw_incumbent(request):
@@ -170,6 +165,19 @@ def test_failed_round_after_ask_to_train_leaves_no_withdrawn_model(open_client, 
         with pytest.raises(ValueError, match="diverged"):
             acfl.run_round(client, learner)
     assert loaded_values[-1] == 0
+
+
+def test_interrupted_round_leaves_no_withdrawn_model_in_the_learner(run_round, offers):
+    def interrupt_training(parameters, config):
+        raise KeyboardInterrupt
+
+    learner, loaded_values = DistanceLearner(), []
+    learner.load_model = lambda parameters: loaded_values.append(parameters["weight"].item())
+    run_round(9, learner)
+    offers.headers, learner.train = {"acfl-withdrawn": "1"}, interrupt_training
+    with pytest.raises(KeyboardInterrupt):
+        run_round(5, learner)
+    assert loaded_values == [9, 0]
 
 
 def test_device_without_data_takes_offer(run_round):

@@ -106,11 +106,6 @@ def test_model_that_the_previous_release_selected_gets_the_statistics(published_
     assert_equal_models(model.parameters, expected.parameters)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="accepting a new manifest stores base_url, which cancels the pending estimate",
-)
 def test_call_without_data_keeps_the_estimate_of_statistics_pending(published_host):
     learner = TorchLearner(create_module(), compute_losses, BATCHES)
     evaluate = partial(learner.evaluate_all_data, config={})

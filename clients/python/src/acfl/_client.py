@@ -93,7 +93,6 @@ class Client:
         if locale:
             self._headers["Acfl-Locale"] = quote(locale)
         self._invitation = ""
-        self._withdrawal_count = 0
         self._use_model_urls = use_model_urls
         self._last_model: Model | None = None
         # Large pages halve the time to store a large model, but enlarge every small write.
@@ -362,8 +361,11 @@ class Client:
             raise AcflError("state_file has no space for the task's frozen tensors")
         write_deployment(self._cache, task, frozen, deployment)
 
+    def _is_deployment_deleted(self) -> bool:
+        """Report whether the device rule has run in this task, but the state has no model."""
+        return self._schedule.has_refreshed() and self._cache.get_fingerprint("deployment") is None
+
     def _delete_withdrawn_model(self) -> None:
-        self._withdrawal_count += 1
         self._schedule.require_refresh()
         self._state.delete_model()
 

@@ -84,6 +84,10 @@ class Schedule:
         if self._state.get_value("deferred_task"):
             self._state.update_values({"deferred_task": ""})
 
+    def has_refreshed(self) -> bool:
+        """Report whether record_refresh or require_refresh was called in this task."""
+        return self._state.get_value("refreshed_at") is not None
+
     def require_refresh(self) -> None:
         """The next write stores that a deferred round must refresh the model."""
         self._state.stage_values({"refreshed_at": 0})

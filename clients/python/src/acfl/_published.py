@@ -7,7 +7,7 @@ incumbent, whose fingerprints are their SHA-256, and these rows:
     base_url     the URL that has served it; release 0.4.0 did not store it
     incumbent    JSON of the incumbent's group, entry, sha256 and excess; absent without one
     statistics   safetensors of the tensors that the device has estimated for one model, whose
-                 task_id and sha256 are its metadata
+                 task_id and sha256 are its metadata; release 0.4.0 did not store it
     tried        JSON list of the SHA-256 of the candidates of the last decision, and of the
                  decimal IDs of the groups of other locales that it or an earlier one has tried
 """
@@ -182,7 +182,7 @@ def _decide_model(
 
     def evaluate_body(body: bytes, sha256: str) -> _Evaluation:
         """Keep the model's statistics, unless a new estimate has a lower loss."""
-        statistics = store.get_statistics(sha256)
+        statistics = store.get_statistics(sha256) or {}
         model = {**store.decode_body(body), **statistics}
         loss = measure_loss(model)
         estimate = estimate_evaluator_buffers(model, store.manifest.tensors)
@@ -196,7 +196,8 @@ def _decide_model(
         locale, max_candidates, own_group, store.tried
     )
     has_untried_model = any(group.model.sha256 not in store.tried for group in candidates)
-    if not (has_untried_model or (store.may_lack_statistics and incumbent)):
+    lacks_estimate = incumbent is not None and store.get_statistics(incumbent.sha256) is None
+    if not (has_untried_model or lacks_estimate):
         return
     known = {*store.tried, incumbent.sha256 if incumbent else None}
     new_groups = [group for group in candidates if group.model.sha256 not in known]
@@ -265,8 +266,6 @@ class _Store:
         self._statistics_body: bytes | None = state.get_value("statistics")
         self.bodies: dict[str, bytes] = {}
         self.incumbent: _Incumbent | None = None
-        # Release 0.4.0 stored no base_url, and no statistics with its choice.
-        self.may_lack_statistics = self.base_url is None
         self.tried: list[str] = json.loads(state.get_value("tried", "[]"))
         if text := state.get_value("incumbent"):
             incumbent = _Incumbent(**json.loads(text))
@@ -312,17 +311,16 @@ class _Store:
         else:
             self.save_choice(None, [], files)
 
-    def get_statistics(self, sha256: str) -> Parameters:
-        """Return the device's tensors for the published model with sha256, if it has any."""
+    def get_statistics(self, sha256: str) -> Parameters | None:
+        """Return the device's tensors for the model with sha256, or None before their estimate."""
         if self._statistics_body is None:
-            return {}
+            return None
         tensors, metadata = decode_tensors(self._statistics_body)
-        return tensors if metadata == self._describe_model(sha256) else {}
+        return tensors if metadata == self._describe_model(sha256) else None
 
     def stage_statistics(self, sha256: str, tensors: Parameters) -> None:
         """Replace the device's tensors in the transaction of the next save_choice."""
-        metadata = self._describe_model(sha256)
-        self._statistics_body = encode_tensors(tensors, metadata) if tensors else None
+        self._statistics_body = encode_tensors(tensors, self._describe_model(sha256))
 
     def _describe_model(self, sha256: str) -> dict[str, str]:
         return {"task_id": self.manifest.task_id, "sha256": sha256}
@@ -376,7 +374,8 @@ class _Store:
     def build_result(self) -> SelectedModel:
         body = self.bodies["incumbent" if self.incumbent else "initial"]
         sha256 = (self.incumbent or self.manifest.shared_files["initial"]).sha256
-        parameters = copy_parameters({**self.decode_body(body), **self.get_statistics(sha256)})
+        statistics = self.get_statistics(sha256) or {}
+        parameters = copy_parameters({**self.decode_body(body), **statistics})
         if self.incumbent is None:
             return SelectedModel("initial", 0, parameters)
         return SelectedModel(self._source, self.incumbent.group, parameters)

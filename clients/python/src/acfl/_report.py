@@ -42,6 +42,7 @@ class Report:
             raise
 
     def record_metrics(self, compute_metrics: Callable[[], Metrics]) -> None:
+        self._metrics = {}
         try:
             metrics = {}
             for name, (total, count) in compute_metrics().items():

@@ -2,7 +2,8 @@
 
 import logging
 import math
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
 from functools import cached_property
@@ -97,7 +98,7 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
             device. Their values stay in the client's state file and replace the served ones.
     """
     task, bodies = client.cluster.get_task(), client.cluster.shared_bodies
-    report, withdrawal_count = Report(), client._withdrawal_count
+    report = Report()
     try:
         bodies.verify_external_tensors(
             lambda names: {
@@ -105,11 +106,9 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
                 **learner._recall_external_tensors(task),
             }
         )
-        with learner.preserve_model():
+        with _recover_learner(client, learner):
             result = _Round(client, learner, local_tensors, report).run_steps()
     except Exception as error:
-        if client._withdrawal_count > withdrawal_count:
-            _replace_withdrawn_model(client, learner)
         # An updated application can need the task that has replaced the stored one.
         client._schedule.delete_deferred_task()
         report.send_outcome(client, error)
@@ -121,14 +120,28 @@ def run_round(client: Client, learner: Learner, local_tensors: Collection[str] =
     return replace(result, metrics_error=report.metrics_error)
 
 
-def _replace_withdrawn_model(client: Client, learner: Learner) -> None:
-    """Load the stored or the initial model after a failed round, and keep its exception."""
+@contextmanager
+def _recover_learner(client: Client, learner: Learner) -> Iterator[None]:
+    """After an exception, give learner its previous model, unless the deployed one is deleted.
+
+    A round stores a model only once learner has loaded it. So the state shows a withdrawal until
+    learner holds a replacement, whichever call or Client has received that withdrawal.
+    """
     try:
-        model = (client._read_deployment() or client._get_shared_reference()).parameters
-        learner._last_config = _copy_config(client)
-        learner.load_model(isolate_parameters(learner.load_model, model))
-    except Exception as error:
-        _logger.warning("the learner keeps a withdrawn model: %r", error)
+        with learner.preserve_model():
+            yield
+    except BaseException:
+        try:
+            if client._is_deployment_deleted():
+                _load_model(client, learner, client._get_shared_reference().parameters)
+        except Exception as error:
+            _logger.warning("the learner can keep a withdrawn model: %r", error)
+        raise
+
+
+def _load_model(client: Client, learner: Learner, parameters: Parameters) -> None:
+    learner._last_config = _copy_config(client)
+    learner.load_model(isolate_parameters(learner.load_model, parameters))
 
 
 class _Round:
@@ -207,19 +220,26 @@ class _Round:
         if assignment.ticket is not None and not assignment.deferral:
             self._train_and_upload(assignment, selection)
 
-        # load_model is the last step that can fail, because a learner need not be able to undo it.
+        # A learner need not be able to undo load_model. So only store_choice follows it, which
+        # returns another model if it cannot write.
         with self._local.replace_stored(self._stored_model):
-            choice = selection.store_choice(self._select_candidate(selection))
-            if self._report.ticket and (names := assignment.task.metrics):
-                self._report.record_metrics(
-                    lambda: self._learner.compute_metrics(
-                        isolate_parameters(self._learner.compute_metrics, choice.parameters),
-                        _copy_config(client),
-                        names,
-                    )
+            choice = self._select_candidate(selection)
+            self._measure_and_load_model(choice, assignment.task)
+            if (stored := selection.store_choice(choice)) is not choice:
+                self._measure_and_load_model(stored, assignment.task)
+        return self._build_result(answer if answer.deferral else assignment, stored)
+
+    def _measure_and_load_model(self, deployment: Deployment, task: Task) -> None:
+        client, learner = self._client, self._learner
+        if self._report.ticket and task.metrics:
+            self._report.record_metrics(
+                lambda: learner.compute_metrics(
+                    isolate_parameters(learner.compute_metrics, deployment.parameters),
+                    _copy_config(client),
+                    task.metrics,
                 )
-            self._load_model(choice)
-        return self._build_result(answer if answer.deferral else assignment, choice)
+            )
+        _load_model(client, learner, deployment.parameters)
 
     def _select_candidate(self, selection: Selection) -> Deployment:
         task = self._client.cluster.get_task()
@@ -234,14 +254,8 @@ class _Round:
         deployment = read_incumbent(self._client, self._adapt_model) or Deployment(
             "initial", INITIAL_ENTRY, self._initial_model
         )
-        self._load_model(deployment)
+        _load_model(self._client, self._learner, deployment.parameters)
         return self._build_result(answer, deployment)
-
-    def _load_model(self, deployment: Deployment) -> None:
-        self._learner._last_config = _copy_config(self._client)
-        self._learner.load_model(
-            isolate_parameters(self._learner.load_model, deployment.parameters)
-        )
 
     def _build_result(self, reply: Answer | Assignment, deployment: Deployment) -> RoundResult:
         return RoundResult(

@@ -81,7 +81,8 @@ public final class Client implements Closeable {
    * worse than the previous round's.
    *
    * <p>If the outbox holds the update of an interrupted round, that update is this round's upload.
-   * After an exception learner holds the model of {@link Learner#exportFrozenTensors}.
+   * After an exception learner holds the model of {@link Learner#exportFrozenTensors}, or the
+   * initial model if a rollback has withdrawn the deployed one.
    */
   public RoundResult runRound(Learner learner) throws IOException {
     return runExclusively(

@@ -31,9 +31,13 @@ final class Round {
     this.learner = learner;
   }
 
-  /** Restores the learner's model if a step fails, unless the round has deleted that model. */
+  /**
+   * Restores the learner's model if a step fails, unless the deployed one is deleted. A round stores a model only once
+   * the learner has loaded it. So the directory shows a withdrawal until the learner holds a replacement, whichever
+   * round or Client has received that withdrawal.
+   */
   RoundResult runSteps() throws IOException {
-    boolean hadDeployment = deployments.hasFile();
+    boolean hadDeployment = deployments.hasFile() || schedule.hasRefreshed();
     try {
       Assignment assignment = checkInToCurrentTask();
       // Any reply to the check-in can have withdrawn the model, also one whose download has failed.
@@ -202,8 +206,10 @@ final class Round {
       learner.setStep("upload");
       receipt = Optional.of(client.uploadBody(assignment, body));
     }
+    learner.deployModel(decision.getModel());
     decision.saveSelection(deployments, assignment.getTask(), client.isTaskStored());
     schedule.recordRefresh();
+    // A failed write selects another model.
     learner.deployModel(decision.getModel());
     return new RoundResult(
         assignment,

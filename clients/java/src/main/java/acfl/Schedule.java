@@ -31,6 +31,11 @@ final class Schedule {
     return seconds > REFRESH_INTERVAL_SECONDS ? 0 : Math.max(0, seconds);
   }
 
+  boolean hasRefreshed() {
+    loadTimes();
+    return refreshedAt != 0;
+  }
+
   boolean isRefreshDue() {
     loadTimes();
     long age = getTime() - refreshedAt;
