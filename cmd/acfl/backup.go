@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -195,11 +196,6 @@ func (f *backupFlags) repeatWithFreedSpace(call operatorCall, outcomes []backupO
 			}
 		}
 	}
-	// No manifest announces these deletions, so they would read as losses if the command were interrupted.
-	if len(repeated) > 0 {
-		// The command's last write of the inventory reports a lasting failure.
-		_ = writeInventory(call, repeated[0].repository.Store, outcomes)
-	}
 	for _, outcome := range repeated {
 		f.addBackup(call, outcome)
 	}
@@ -237,7 +233,9 @@ func (f *backupFlags) addBackup(call operatorCall, outcome *backupOutcome) {
 		if f.keepCount > 0 {
 			deletedIDs, err = outcome.repository.Prune(call.ctx, result.AllSeries, f.keepCount)
 		}
-		outcome.keptBackup = keptBackup{result, append(outcome.DeletedIDs, deletedIDs...)}
+		// Prune names the backups of FreeSpace again, as it deletes their manifests.
+		deletedIDs = slices.Sorted(slices.Values(slices.Concat(outcome.DeletedIDs, deletedIDs)))
+		outcome.keptBackup = keptBackup{result, slices.Compact(deletedIDs)}
 		if err = errors.Join(err, recordVerifiedBackup(call.ctx, admin, result.Time)); err != nil {
 			return fmt.Errorf("backup %s is complete, but then: %w", result.ID, err)
 		}

@@ -114,7 +114,7 @@ func TestLowerKeepFreesAFullDestinationAfterAReplacement(t *testing.T) {
 			http.Error(writer, "<Error><Code>QuotaExceeded</Code></Error>", http.StatusForbidden)
 			return
 		}
-		if request.Method == http.MethodDelete && strings.HasSuffix(request.URL.Path, ".manifest") {
+		if request.Method == http.MethodDelete && strings.HasSuffix(request.URL.Path, ".marker") {
 			isFull.Store(false)
 		}
 		proxy.ServeHTTP(writer, request)

@@ -8,11 +8,11 @@
 
 **Fix.** A manifest stores its command's `--keep`, which costs no further write. A recorded backup is lost unless a later manifest's count would delete it. One of release 0.4.0 announces any deletion.
 Only the manifests count whose commands have not yet recorded their result. Before that rule, a new task's count excused the loss of an earlier task's backups, as the independent tester `outlets` (a model) showed with `verify_misses_loss_of_earlier_task.py`.
-A full destination takes no manifest, so that command records its deletions directly after them.
+A full destination takes no manifest, so that command [leaves the manifests of its deletions](interrupted-deletion-reads-as-loss.md).
 
 **Wrong guesses.** Counting all later backups against each manifest missed losses after a raised `--keep` or a manual backup. And the deletions on a full destination can remove the manifest that explains an earlier one; the random test showed that.
 At first every lower ID counted as recorded, although a slower run can complete later. The independent tester `upgrades` (a model) showed that false loss with `concurrent_backups_report_false_loss.py` (`TestDeletionByASlowerConcurrentRunIsNoLoss`).
 
-**Cost.** Two rare cases report a deleted backup as lost, until the next backup: a command that is killed between the deletions on a full destination and their record, and a command that is overtaken by a later one between its manifest and its deletions, if the later one's inventory stays.
+**Cost.** One rare case reports a deleted backup as lost, until the next backup: a command that is overtaken by a later one between its manifest and its deletions, if the later one's inventory stays.
 
 **Tests.** `TestVerificationReportsLossOfEarlierBackup` was an expected failure. `TestExactlyTheBackupsThatNoCommandHasDeletedAreLost` runs random histories, and removes each backup in turn.

@@ -66,6 +66,18 @@ func TestListingIsCompleteOrFails(t *testing.T) {
 	}
 }
 
+func TestReplyThatIsNoListingFails(t *testing.T) {
+	for body, isListing := range map[string]bool{
+		"": false, `<?xml version="1.0" encoding="UTF-8"?>`: false, "<html><body>maintenance</body></html>": false,
+		"<Error><Code>InternalError</Code></Error>":                             false,
+		"<ListBucketResult><Name>bucket</Name></ListBucketResult>":              true,
+		"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>": true,
+	} {
+		_, err := openMockBucket(t, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, body) }).List(t.Context(), "task/")
+		require.True(t, (err == nil) == isListing, "the reply %q gives the error %v", body, err)
+	}
+}
+
 func TestRequestsSuitProxiesAndObjectLock(t *testing.T) {
 	store := openMockBucket(t, func(writer http.ResponseWriter, request *http.Request) {
 		if authorization := request.Header.Get("Authorization"); strings.Contains(authorization, "accept-encoding") {

@@ -216,6 +216,10 @@ func (s s3Store) listPages(ctx context.Context, prefix string, delimiter *string
 
 // decodePage returns the keys and common prefixes of page, and the marker of the next page.
 func decodePage(page *s3.ListObjectsOutput) (names []string, marker string, err error) {
+	// The library decodes an empty body, or any other XML document, as a page without keys.
+	if page.Name == nil && page.IsTruncated == nil {
+		return nil, "", errors.New("the reply to a listing has status 200, but no ListBucketResult")
+	}
 	names = []string{aws.ToString(page.NextMarker)}
 	for _, object := range page.Contents {
 		names = append(names, aws.ToString(object.Key))

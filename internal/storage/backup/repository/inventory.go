@@ -147,10 +147,17 @@ func (c Contents) classifyTask(ctx context.Context, task *TaskBackups) {
 
 // isPrunable reports whether a deletion explains the absence of the backup id that entry lists.
 //
-// A deletion removes the marker first, and follows a later backup whose manifest announces it.
+// A deletion removes the marker first. It removes the manifest only after a later backup whose manifest announces it.
 func (t *TaskBackups) isPrunable(ctx context.Context, id string, entry inventoryEntry) bool {
 	if slices.ContainsFunc(t.runs, func(listed run) bool { return listed.id == id && listed.hasMarker }) {
 		return false
+	}
+	// Deletions proceed from the oldest run, so the remainder of one that entry has not recorded also explains the earlier ones.
+	if slices.ContainsFunc(t.runs, func(listed run) bool {
+		isRemainder := listed.hasManifest && !slices.Contains(t.IDs, listed.id) && listed.id < getLast(t.IDs)
+		return isRemainder && listed.id >= id && (slices.Contains(entry.BackupIDs, listed.id) || listed.id > getLast(entry.BackupIDs))
+	}) {
+		return true
 	}
 	first, _ := slices.BinarySearch(t.IDs, id)
 	for _, laterID := range t.IDs[first:] {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/acfl/acfl/api"
@@ -22,30 +23,35 @@ func TestExactlyTheBackupsThatNoCommandHasDeletedAreLost(t *testing.T) {
 	listLostIDs := func(store memoryStore) []string {
 		return require.Value(ReadContents(t.Context(), store)).FindTask(api.DefaultTaskName).LostIDs
 	}
-	for seed := range uint64(30) {
+	for seed := range uint64(40) {
 		random, store := rand.New(rand.NewPCG(seed, 0)), newMemoryStore()
 		r := store.getRepository()
 		// No command deletes the backup of an earlier task with the name.
 		require.Value(r.WriteBackup(t.Context(), testTask{series: Series{TaskID: "earlier"}}.writeBackup, 1))
-		isRecorded := false
+		// Until the command of the last backup has recorded its result, its keepCount excuses any earlier loss.
+		isSettled := false
 		for version := range uint64(12) {
 			keepCount, isFull := random.IntN(6), random.IntN(5) == 0
 			var change Change
-			if isFull && keepCount > 0 && isRecorded {
+			if isFull && keepCount > 0 && version > 0 {
 				change = Change{DeletedIDs: require.Value(r.FreeSpace(t.Context(), []Series{series}, keepCount))}
 			} else {
+				isSettled = false
 				change.BackupID = require.Value(r.WriteBackup(t.Context(), testTask{version: version, series: series}.writeBackup, keepCount)).ID
 				if keepCount > 0 {
 					change.DeletedIDs = require.Value(r.Prune(t.Context(), []Series{series}, keepCount))
 				}
-				lostIDs := listLostIDs(store)
-				require.True(t, len(lostIDs) == 0, "seed %d: with an outdated inventory %v are lost", seed, lostIDs)
-				if isRecorded = random.IntN(3) > 0; !isRecorded {
-					continue
-				}
+			}
+			lostIDs := listLostIDs(store)
+			require.True(t, len(lostIDs) == 0, "seed %d: with an outdated inventory %v are lost", seed, lostIDs)
+			if random.IntN(3) == 0 {
+				continue
 			}
 			require.NoError(t, WriteInventory(t.Context(), store, map[string]Change{r.Task: change}, listTasks))
 			require.True(t, len(listLostIDs(store)) == 0, "seed %d: an intact store has lost backups", seed)
+			if isSettled = isSettled || change.BackupID != ""; !isSettled {
+				continue
+			}
 			for _, id := range require.Value(r.ListBackupIDs(t.Context())) {
 				damaged := store.copyObjects()
 				maps.DeleteFunc(damaged.objects, func(key string, _ []byte) bool {
@@ -55,6 +61,50 @@ func TestExactlyTheBackupsThatNoCommandHasDeletedAreLost(t *testing.T) {
 				require.True(t, slices.Equal(lostIDs, []string{id}), "seed %d: %v are lost, expected %s", seed, lostIDs, id)
 			}
 		}
+	}
+}
+
+// No command writes the inventory after the deletion, as if each were killed or a concurrent one wrote an outdated copy.
+func TestInterruptedDeletionInAFullStoreIsNoLoss(t *testing.T) {
+	full, series := newMemoryStore(), []Series{{TaskID: "task"}}
+	writeBackup := func(store memoryStore, version uint64, keepCount int) string {
+		task := newLargeTask(version)
+		task.series = series[0]
+		return require.Value(store.getRepository().WriteBackup(t.Context(), task.writeBackup, keepCount)).ID
+	}
+	var change Change
+	for version := range uint64(3) {
+		change.BackupID = writeBackup(full, version, 3)
+	}
+	require.NoError(t, WriteInventory(t.Context(), full, map[string]Change{api.DefaultTaskName: change}, func(context.Context) (api.TaskList, error) {
+		return api.TaskList{Tasks: []api.TaskSummary{{Name: api.DefaultTaskName, TaskID: "task"}}}, nil
+	}))
+	for maxOperationCount, isComplete := int64(0), false; !isComplete; maxOperationCount++ {
+		store := full.copyObjects()
+		requireNoLoss := func() {
+			t.Helper()
+			lostIDs := require.Value(ReadContents(t.Context(), store)).FindTask(api.DefaultTaskName).LostIDs
+			require.True(t, len(lostIDs) == 0, "after %d operations %v are lost", maxOperationCount, lostIDs)
+		}
+		var operationCount atomic.Int64
+		crashing := store
+		crashing.intercept = func(string, string) error {
+			if operationCount.Add(1) > maxOperationCount {
+				return context.Canceled
+			}
+			return nil
+		}
+		_, err := crashing.getRepository().FreeSpace(t.Context(), series, 1)
+		isComplete = err == nil
+		requireNoLoss()
+		require.Value(store.getRepository().FreeSpace(t.Context(), series, 1))
+		requireNoLoss()
+		require.True(t, store.findKey("version 0")+store.findKey("version 1") == "", "a deleted backup has left an object")
+		writeBackup(store, 3, 1)
+		require.Value(store.getRepository().Prune(t.Context(), series, 1))
+		requireNoLoss()
+		runs := require.Value(store.getRepository().listRuns(t.Context()))
+		require.True(t, len(runs) == 1, "the runs %v remain, expected 1", runs)
 	}
 }
 

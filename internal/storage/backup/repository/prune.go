@@ -17,6 +17,8 @@ func (r Repository) Prune(ctx context.Context, series []Series, keepCount int) (
 
 // FreeSpace is Prune after ErrNotStored. It also deletes every incomplete run, which fails if it is still writing.
 // No new backup is known to be intact, so a backup counts towards keepCount only once all its objects are verified.
+//
+// A full store cannot record these deletions. So their manifests stay until the next Prune, and show that they are no loss.
 func (r Repository) FreeSpace(ctx context.Context, series []Series, keepCount int) (deletedIDs []string, _ error) {
 	return r.prune(ctx, series, keepCount, true)
 }
@@ -53,6 +55,9 @@ func (r Repository) prune(ctx context.Context, series []Series, keepCount int, i
 		if run.id >= firstKeptID && (run.hasManifest || !isFull) {
 			continue
 		}
+		if isFull && run.hasManifest {
+			run.keys = slices.DeleteFunc(run.keys, func(key string) bool { return key == r.getRunKey(run.id+manifestSuffix) })
+		}
 		if err := r.deleteRun(ctx, run); err != nil {
 			return deletedIDs, err
 		}
@@ -60,7 +65,7 @@ func (r Repository) prune(ctx context.Context, series []Series, keepCount int, i
 			deletedIDs = append(deletedIDs, run.id)
 		}
 	}
-	return deletedIDs, r.deleteUnpinnedObjects(ctx)
+	return deletedIDs, r.deleteUnpinnedObjects(ctx, getLast(backupIDs), deletedIDs)
 }
 
 // findFirstKeptID returns the first of the last keepCount ids, or "" if there are fewer. With verifies, it skips damaged backups.
@@ -93,7 +98,8 @@ func (r Repository) deleteRun(ctx context.Context, deleted run) error {
 }
 
 // deleteUnpinnedObjects lists the runs after the objects, so that it sees the marker of each object's writer.
-func (r Repository) deleteUnpinnedObjects(ctx context.Context) error {
+// lastID is the last complete run of an earlier listing, or "". The manifests of deletedIDs pin nothing.
+func (r Repository) deleteUnpinnedObjects(ctx context.Context, lastID string, deletedIDs []string) error {
 	names, err := r.listObjects(ctx)
 	if err != nil {
 		return err
@@ -102,10 +108,13 @@ func (r Repository) deleteUnpinnedObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if lastID != "" && !slices.ContainsFunc(runs, func(listed run) bool { return listed.hasManifest && listed.id >= lastID }) {
+		return fmt.Errorf("a listing of %s lacks backup %s and any later one, so no object is deleted", r.getRunKey(""), lastID)
+	}
 	isPinned, isWriting := map[objectName]bool{}, map[string]bool{}
 	for _, run := range runs {
 		suffix := manifestSuffix
-		if !run.hasMarker && !run.hasManifest {
+		if !run.hasMarker && !run.hasManifest || slices.Contains(deletedIDs, run.id) {
 			continue
 		} else if !run.hasManifest {
 			suffix, isWriting[run.id] = markerSuffix, true

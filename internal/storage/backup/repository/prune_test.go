@@ -79,3 +79,32 @@ func TestPruningKeepsOtherSeriesAndBackupsWithoutAMarker(t *testing.T) {
 		require.NoError(t, checkBackup(r, id, tasks[id]))
 	}
 }
+
+// omittingStore answers the listing of runs with the number omittedNumber as if it had none.
+type omittingStore struct {
+	memoryStore
+	listingCount  *int
+	omittedNumber int
+}
+
+func (s omittingStore) List(ctx context.Context, prefix string) ([]string, error) {
+	if strings.HasSuffix(prefix, "/backups/") {
+		if *s.listingCount++; *s.listingCount == s.omittedNumber {
+			return nil, nil
+		}
+	}
+	return s.memoryStore.List(ctx, prefix)
+}
+
+func TestEmptyListingOfRunsDeletesNoObject(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		for omittedNumber := 1; omittedNumber <= 2; omittedNumber++ {
+			store := newMemoryStore()
+			id := require.Value(store.getRepository().WriteBackup(t.Context(), newLargeTask(0).writeBackup, 7)).ID
+			r := Repository{omittingStore{store, new(0), omittedNumber}, api.DefaultTaskName}
+			_, err := r.prune(t.Context(), []Series{{}}, 7, isFull)
+			require.True(t, (err != nil) == (omittedNumber == 2), "with listing %d empty the error is %v", omittedNumber, err)
+			require.NoError(t, checkBackup(store.getRepository(), id, newLargeTask(0)))
+		}
+	}
+}

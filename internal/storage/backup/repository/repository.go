@@ -9,7 +9,7 @@
 //
 // IDs rise with the start of a run. A run is live while its marker exists, and complete if it also has a manifest.
 // A manifest pins its objects. A live run without one pins those of its marker, and those that it has written.
-// A manifest without a marker is a backup if its objects exist. It remains of a lost marker or of an interrupted deletion.
+// A manifest without a marker is a backup if its objects exist. It remains of a lost marker, an interrupted deletion or FreeSpace.
 //
 // There is no lock and no timeout, so a run can stall or crash at any step, and any number can overlap:
 //
