@@ -55,8 +55,9 @@ func TestMembersCompeteOnlyAgainstSeedsThatCanWinThem(t *testing.T) {
 	}
 	r.refreshSample(r.pool.GetSeed(1))
 	fullWork := r.work
+	r = r.newRound(r.pool, 0)
 	r.refreshSample(r.pool.GetSeed(1))
-	require.True(t, r.work-fullWork < fullWork/2, "the second refresh took the work %v, and the first %v", r.work-fullWork, fullWork)
+	require.True(t, r.work > 0 && r.work < fullWork/2, "the second refresh took the work %v, and the first %v", r.work, fullWork)
 
 	// The child is far from every group, and not among the largest.
 	split := grouping.Intent{Type: api.EventSplit, Group: 2, ChildEstimate: estimateMembers(r.listMembers(newcomers))}

@@ -36,9 +36,13 @@ func (r *round) applyEvents() {
 	}
 }
 
-// refreshSample lets the group's members compete again, and returns its sample.
+// refreshSample lets the group's members compete again, and returns its sample. The pool is constant during a review, so
+// it does that once. Otherwise each failed test of a redundant group would repeat it for the largest group.
 func (r *round) refreshSample(group *grouping.Seed) *groupSample {
 	sample := r.getSample(group.ID)
+	if sample.refreshedAt == r.reviewCount {
+		return sample
+	}
 	contenders := r.newContenderPool(group)
 	for _, m := range slices.Clone(sample.members) {
 		if r.members[m.client] != m {

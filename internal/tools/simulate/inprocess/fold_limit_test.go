@@ -1,8 +1,10 @@
 package inprocess
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -20,4 +22,22 @@ func TestEachReviewUsesItsFoldLimitUntilNoGroupIsRedundant(t *testing.T) {
 		}
 	}
 	require.True(t, len(f.backend.state.Groups) == 2, "there are %d groups after the folds %v; expected 2", len(f.backend.state.Groups), foldCounts)
+}
+
+// The work of a review follows the task time, and each failed test of a redundant group involves the sample of the largest one.
+func TestOneReviewHasEnoughWorkToRemoveTheRedundantInitialGroups(t *testing.T) {
+	t.Parallel()
+	config := grouping.DefaultConfig()
+	p := newPopulation(t, config, 4096)
+	var communities [][]int
+	for rank := range 12 {
+		communities = append(communities, p.addCommunity(nil, 1.2, 500/(rank+1)))
+	}
+	p.onEpoch = func() {
+		count := len(p.backend.state.Groups)
+		require.True(t, count >= config.InitialSeeds || count <= len(communities)+2,
+			"a review has left %d groups for %d communities", count, len(communities))
+	}
+	p.uploadUpdates(slices.Concat(communities...), 100, 2)
+	p.requireOwnGroups(communities...)
 }
