@@ -1,7 +1,23 @@
-# An idle child is offered the other side's models
+# An idle child was offered the other side's models
 
-**Found by** the independent tester `finals` (a model), in 2 of 2 runs. Release 0.4.0 has it too. **This is open, and has no test.**
+**Found by** the independent tester `finals` (a model), in 2 of 2 runs. Release 0.4.0 has it too.
 
 **Symptom.** Most of a group's clients change their dialect while the rest are idle. The excess loss of the idle clients' offer rose from 0.001 to 0.34 and 0.37, if they sent no `Acfl-Decide`.
+The same happened if a larger community of new clients arrived.
 
 **Cause.** The smaller side becomes the child, and a child without a release follows its parent's head, which the changed clients train.
+
+**Invariant.** A child follows the publisher of its head only if that still has the clients for which the head was trained.
+
+**Fix.** The split compares the head's anchor with the two centroids. If the child's is nearer, it sets one flag, and the child keeps its entry by the mechanism of a pause, until its own release.
+The flag only has an effect while the head is inherited, and nothing clears it. An absent flag gives the former behavior, as does a cluster that still has a node of 0.4.0.
+
+| Other option | Why not |
+|---|---|
+| Leave the ID to the side that is nearer to the anchor | A community that drifts as a whole, and mostly within one epoch, would lose its ID, which it now keeps |
+| Never follow the parent | Every client that moves to an ordinary child would get an earlier model of its former group, and a small child would miss its parent's early training |
+| Decide at each check-in, without a flag | The centroids move, so the offer could return from a later model to an earlier one |
+
+**What remains.** The updates before the split still train the common model: 100 new clients in one epoch moved it from 0.05 to 0.23, against 0.30 for local training. A client without a signature stays in the parent.
+
+**Test.** `TestIdleSideOfASplitKeepsItsModelWithoutDeviceRule`. Without the fix, the distance of the offer rose to between 0.40 and 0.64 in the 12 cases whose idle side is the smaller.

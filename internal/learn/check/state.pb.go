@@ -89,8 +89,10 @@ type State struct {
 	HeldCount  uint32 `protobuf:"varint,6,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
 	ResetCount uint32 `protobuf:"varint,7,opt,name=reset_count,json=resetCount,proto3" json:"reset_count,omitempty"`
 	Paused     bool   `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
-	// Set while the group is paused and has an inherited head: the entry that its clients without the device rule are offered.
+	// Set while the group has an inherited head, and is paused or keeps_inherited_model: the entry that its clients without the device rule are offered.
 	PausedEntry *EntryID `protobuf:"bytes,262,opt,name=paused_entry,json=pausedEntry,proto3" json:"paused_entry,omitempty"`
+	// Set by the split that creates the group, if its head was trained for its clients rather than for those that the publisher now has.
+	KeepsInheritedModel bool `protobuf:"varint,263,opt,name=keeps_inherited_model,json=keepsInheritedModel,proto3" json:"keeps_inherited_model,omitempty"`
 	// The version at which the candidate was last reset.
 	ResetVersion uint64 `protobuf:"varint,15,opt,name=reset_version,json=resetVersion,proto3" json:"reset_version,omitempty"`
 	// The updates that resets have dropped from the candidate since the group's last rollback.
@@ -228,6 +230,13 @@ func (x *State) GetPausedEntry() *EntryID {
 		return x.PausedEntry
 	}
 	return nil
+}
+
+func (x *State) GetKeepsInheritedModel() bool {
+	if x != nil {
+		return x.KeepsInheritedModel
+	}
+	return false
 }
 
 func (x *State) GetResetVersion() uint64 {
@@ -1361,7 +1370,7 @@ var File_internal_learn_check_state_proto protoreflect.FileDescriptor
 const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\n" +
 	" internal/learn/check/state.proto\x12\n" +
-	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\x9f\f\n" +
+	"acfl.check\x1a!internal/learn/metric/state.proto\x1a$internal/learn/optimizer/state.proto\x1a!internal/learn/pacing/state.proto\"\xd4\f\n" +
 	"\x05State\x12+\n" +
 	"\x11candidate_version\x18\x01 \x01(\x04R\x10candidateVersion\x12!\n" +
 	"\x03lag\x18\x02 \x01(\v2\x0f.acfl.check.LagR\x03lag\x12E\n" +
@@ -1374,7 +1383,8 @@ const file_internal_learn_check_state_proto_rawDesc = "" +
 	"\vreset_count\x18\a \x01(\rR\n" +
 	"resetCount\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x127\n" +
-	"\fpaused_entry\x18\x86\x02 \x01(\v2\x13.acfl.check.EntryIDR\vpausedEntry\x12#\n" +
+	"\fpaused_entry\x18\x86\x02 \x01(\v2\x13.acfl.check.EntryIDR\vpausedEntry\x123\n" +
+	"\x15keeps_inherited_model\x18\x87\x02 \x01(\bR\x13keepsInheritedModel\x12#\n" +
 	"\rreset_version\x18\x0f \x01(\x04R\fresetVersion\x120\n" +
 	"\x14dropped_update_count\x18( \x01(\x04R\x12droppedUpdateCount\x12)\n" +
 	"\x10budgeted_version\x18) \x01(\x04R\x0fbudgetedVersion\x12'\n" +

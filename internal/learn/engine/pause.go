@@ -10,8 +10,9 @@ import (
 //
 // Invariant: during its own group's pause, it keeps the entry that it was offered when that began, or that a
 // rollback has since restored. Every step and every edit stores that entry, so the cause of the pause does not matter.
+// A child with KeepsInheritedModel does the same from its split on, since the publisher's later entries are for other clients.
 
-// listPausedEntries returns that entry for each paused group with an inherited head.
+// listPausedEntries returns that entry for each such group with an inherited head.
 // It is the publisher's latest if none is stored yet, or if the stored one has been withdrawn or lost.
 func (s *State) listPausedEntries() map[uint64]registry.ID {
 	// Nodes of release 0.4.0 offer the latest entry, and a client must not return from that to an earlier one.
@@ -20,8 +21,9 @@ func (s *State) listPausedEntries() map[uint64]registry.ID {
 	}
 	pausedEntries := map[uint64]registry.ID{}
 	for id, group := range s.Groups {
-		if head := group.Head.ID; group.Check.Paused && head.Group != id && !head.IsInitial() {
-			pausedEntries[id] = head
+		isInherited := group.Head.ID.Group != id && !group.Head.ID.IsInitial()
+		if isInherited && (group.Check.Paused || group.Check.KeepsInheritedModel) {
+			pausedEntries[id] = group.Head.ID
 		}
 	}
 	if len(pausedEntries) == 0 {

@@ -60,7 +60,10 @@ func TestRandomHistoriesKeepTheInvariantsOfTheRegistry(t *testing.T) {
 		})
 	}
 	t.Log(eventCounts)
-	for _, name := range []string{"superseded", "trial with another offer", "child of another entry", "restored group", "shared withdrawal", "barred offer", "paused follower"} {
+	for _, name := range []string{
+		"superseded", "trial with another offer", "child of another entry", "restored group", "shared withdrawal", "barred offer",
+		"paused follower", "kept inherited model",
+	} {
 		require.True(t, eventCounts[name] > 0, "no history has the case %q", name)
 	}
 }
@@ -135,12 +138,18 @@ func (h *registryHistory) recordOrigins(before *State) {
 }
 
 // checkPausedOffers verifies that no paused group but approvedID has changed the model of a client without the device rule.
+// Nor has a group with KeepsInheritedModel, while it has that head.
 func (h *registryHistory) checkPausedOffers(before *State, approvedID uint64) {
 	getModel := func(state *State, id uint64) Vector {
 		return require.Value(state.NewRouter(h.t.Context())).SelectModel(id, registry.Client{}).Offer.Model
 	}
 	for id, former := range before.Groups {
-		if group := h.Groups[id]; group != nil && group.Check.Paused && id != approvedID {
+		group := h.Groups[id]
+		keepsModel := group != nil && former.Check.KeepsInheritedModel && group.Head.ID == former.Head.ID
+		if publisher := h.Groups[former.Head.ID.Group]; keepsModel && !group.Check.Paused && publisher != nil && group.Head.ID.Precedes(publisher.Head.ID) {
+			h.eventCounts["kept inherited model"]++
+		}
+		if keepsModel || group != nil && group.Check.Paused && id != approvedID {
 			require.True(h.t, reflect.DeepEqual(getModel(before, id), getModel(h.State, id)),
 				"the offer of the paused group %d has changed at version %d", id, h.Version)
 			if former.Head.ID.Precedes(group.getPausedEntry()) {

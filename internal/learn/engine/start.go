@@ -5,6 +5,7 @@ import (
 
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/registry"
+	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
 // A new group starts from the entry that its centroid is offered, since a step from any other would be far worse for its clients.
@@ -30,6 +31,7 @@ func (e *Editor) addChild(ctx context.Context, change grouping.Change, undone *F
 	if undone != nil && undone.hasCurrentEntry(e.state.Pool.GetSeed(change.Group)) {
 		offer = undone.Entry
 	}
+	child.Check.KeepsInheritedModel = e.state.hasPublishersFormerClients(change.Child, loaded.GetAnchor(offer.ID), offer.ID.Group)
 	inheritedMass := e.state.getTrainedMass(change.Group)
 	e.editSeed(change.Child, func(state *grouping.SeedState) {
 		if offer.ID != parent.Head.ID {
@@ -42,6 +44,16 @@ func (e *Editor) addChild(ctx context.Context, change grouping.Change, undone *F
 		state.Optimizer.InheritedMass = inheritedMass
 	})
 	return nil
+}
+
+// hasPublishersFormerClients reports whether anchor, which is nil or that of an entry of publisherID, is nearer to the group id than to that group.
+// The larger side of a split stays in the parent, even if its clients have only just arrived or changed their data.
+func (s *State) hasPublishersFormerClients(id uint64, anchor []float32, publisherID uint64) bool {
+	measureSquaredDistance := func(seed *grouping.Seed) float64 {
+		return float64(tensor.SquaredDistance(anchor, seed.GetCentroid())) - seed.GetState().CentroidNoise
+	}
+	publisher := s.Pool.GetSeed(publisherID)
+	return anchor != nil && publisher != nil && measureSquaredDistance(s.Pool.GetSeed(id)) < measureSquaredDistance(publisher)
 }
 
 // adoptOffer precedes the first release of a group with the initial model. If most of its updates were trained from
