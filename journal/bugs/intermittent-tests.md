@@ -23,7 +23,7 @@ With about twelve runnable threads for each core, three more tests failed once. 
 | `TestLargeModelTransfers` | The test was wrong: it added up the attempts of an upload, although a client must resend after a node's timeout | It omits the attempts that a node has failed. The limit is unchanged |
 | `TestClusterDiscountsNegatedDeltas` | Most likely the test: timed epochs split its 200 updates into more releases on a slow machine, and each release adapts the step. With 4 epochs the ratio is 1.45e-4 to 1.48e-4 (7 runs). With about 70, the honest step is up to five times smaller, and the ratio spread from 0.3e-4 to 9.8e-4 in about 100 runs, against a limit of 10e-4. No run exceeded it | Only its flushes end an epoch. The limit is the same |
 | `TestRandomHistoriesKeepEveryGuarantee`, seeds 20 and 129 of 200 | Deterministic. A child's centroid is covered only by the faulty group's entry, so the child starts from a model with a loss of 2.5 million, and its descent is not monotone. Without loss reports nothing shows that this model is faulty, and the child's clients were offered it before the split too | The history counts such a child as faulty. `TestChildOfHonestGroupDoesNotStartFromFaultyModel` is an expected failure |
-| The same, seed 57 | Deterministic. A group of three clients follows the prediction on its noisy evidence, and its loss rises by 0.021, against a limit of 0.02 | None |
+| The same, seed 57 | Deterministic. A group of three clients follows the prediction on its noisy evidence, and its loss rises by 0.021, against a limit of 0.02 | [The cause was the row limit](tiny-group-follows-against-its-updates.md), and is fixed |
 | The same, seed 20 with [the weights of format 5](upgrade-mixes-two-weights.md) | Deterministic. It passes with those of format 6, which the default seeds have. That child's values are about 18,000, and float32 absorbs its whole step in the trained rows. Only the marks move, by 8e-5, and one client has 0.52 of that change | None. It needs the diverged model of the expected failure above |
 | `TestScheduleWithLostMembers`, 3 of about 170 seeds | No promise was broken: in its 90 s, `releases` or `redirects` had no observation | It runs for the 180 s of the other schedules |
 | `TestPrivateScheduleWithReplacements`, seed 3006 | From its steps: a restored sum is released with 3.4 or more times the noise, by design, so its marks rise by 0.04 to 0.45 deviations instead of about 2.4. `noisy_marks` pools both kinds, and failed once with a mean of 0.49 against 0.57. Seed 1 passed 38 of 38 runs, at 3.7 times the limit or more | None. The check should judge restored sums apart |

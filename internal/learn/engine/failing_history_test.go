@@ -36,7 +36,7 @@ func listViolations(t *testing.T, randomSeed uint64, isFormat5 bool) []string {
 
 func TestPredictionDoesNotRaiseTheLossOfATinyGroup(t *testing.T) {
 	violations := listViolations(t, 57, false)
-	require.True(xfail.Mark(t), len(violations) == 0, "%v", violations)
+	require.True(t, len(violations) == 0, "%v", violations)
 }
 
 func TestNoClientDominatesAReleaseOfADivergedModel(t *testing.T) {
