@@ -212,7 +212,7 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	to.addDiscardedRanges(from.DiscardedRanges...)
 	to.OtherLocaleMass += from.OtherLocaleMass
 	for _, count := range from.Locales {
-		to.addLocale(count.Locale, count.Mass, count.ClientMask, count.ClientIds...)
+		to.addLocale(count.Locale, count.Mass, count.ClientMask, count.ClientIds...).ReplacedMass += count.ReplacedMass
 	}
 	if change.Type == api.EventMerge && from.CentroidMass > 0 {
 		share := from.CentroidMass / (from.CentroidMass + to.CentroidMass)

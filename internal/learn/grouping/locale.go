@@ -17,8 +17,9 @@ import (
 // count also lists its clients, and sets every bit once the list is long enough. A count of release 0.4.0 has no list.
 const (
 	minLocaleClientCount = 20
-	// maxLocaleCount bounds a group's counts. A further locale replaces the smallest.
-	maxLocaleCount = 16
+	// maxLocaleCount bounds a group's counts. A further locale replaces the smallest and inherits its rank, as in the
+	// Space-Saving algorithm. So a locale with over 1/maxLocaleCount of the hinted mass is never replaced.
+	maxLocaleCount = 64
 	// localeShareSteps is the inverse of the precision of a disclosed share.
 	localeShareSteps = 20
 )
@@ -30,7 +31,7 @@ func (p *Plan) recordLocales(seed *seedPlan, decay float64) {
 	state := seed.next.state
 	state.OtherLocaleMass *= decay
 	for _, count := range state.Locales {
-		count.Mass *= decay
+		count.scaleMass(decay)
 	}
 	for _, index := range seed.served {
 		if update := &p.updates[index]; update.Locale != "" {
@@ -49,15 +50,17 @@ func (s *SeedState) findLocale(locale string) *LocaleCount {
 	return nil
 }
 
-func (s *SeedState) addLocale(locale string, mass float64, clientMask uint64, clientIDs ...uint64) {
+// addLocale returns the count of locale.
+func (s *SeedState) addLocale(locale string, mass float64, clientMask uint64, clientIDs ...uint64) *LocaleCount {
 	count := s.findLocale(locale)
 	if count == nil {
-		slices.SortStableFunc(s.Locales, compareByFallingMass)
-		if len(s.Locales) == maxLocaleCount {
-			s.OtherLocaleMass += s.Locales[maxLocaleCount-1].Mass
-		}
 		count = &LocaleCount{Locale: locale}
-		s.Locales = append(s.Locales[:min(len(s.Locales), maxLocaleCount-1)], count)
+		if len(s.Locales) < maxLocaleCount {
+			s.Locales = append(s.Locales, count)
+		} else {
+			smallest := slices.MinFunc(s.Locales, func(a, b *LocaleCount) int { return cmp.Compare(a.getMaxMass(), b.getMaxMass()) })
+			s.Locales[slices.Index(s.Locales, smallest)], count.ReplacedMass = count, smallest.getMaxMass()
+		}
 	}
 	count.Mass += mass
 	count.ClientMask |= clientMask
@@ -65,6 +68,21 @@ func (s *SeedState) addLocale(locale string, mass float64, clientMask uint64, cl
 	if count.isDisclosed() || len(count.ClientIds) >= minLocaleClientCount {
 		count.ClientMask, count.ClientIds = math.MaxUint64, nil
 	}
+	return count
+}
+
+// getMaxMass returns the most mass that the locale can have had.
+func (c *LocaleCount) getMaxMass() float64 { return c.Mass + c.ReplacedMass }
+
+func (c *LocaleCount) scaleMass(factor float64) {
+	c.Mass, c.ReplacedMass = factor*c.Mass, factor*c.ReplacedMass
+}
+
+func (s *SeedState) sumHintedMass() (mass float64) {
+	for _, count := range s.Locales {
+		mass += count.getMaxMass()
+	}
+	return mass
 }
 
 func compareByFallingMass(left, right *LocaleCount) int { return cmp.Compare(right.Mass, left.Mass) }
@@ -89,9 +107,11 @@ func (s *SeedState) stripLocaleClients() {
 	var disclosed []*LocaleCount
 	for _, count := range s.Locales {
 		if count.isDisclosed() {
-			disclosed = append(disclosed, &LocaleCount{Locale: count.Locale, Mass: count.Mass, ClientMask: math.MaxUint64})
+			disclosed = append(disclosed, &LocaleCount{
+				Locale: count.Locale, Mass: count.Mass, ReplacedMass: count.ReplacedMass, ClientMask: math.MaxUint64,
+			})
 		} else {
-			s.OtherLocaleMass += count.Mass
+			s.OtherLocaleMass += count.getMaxMass()
 		}
 	}
 	s.Locales = disclosed
@@ -104,7 +124,7 @@ func (p *Pool) revertLocales(successor, folded *Seed) *Pool {
 	next := p.GetSeed(successor.ID).Clone()
 	next.state.OtherLocaleMass *= computeShare(successor.state.OtherLocaleMass, folded.state.OtherLocaleMass)
 	for _, count := range next.state.Locales {
-		count.Mass *= computeShare(successor.state.findLocale(count.Locale).GetMass(), folded.state.findLocale(count.Locale).GetMass())
+		count.scaleMass(computeShare(successor.state.findLocale(count.Locale).GetMass(), folded.state.findLocale(count.Locale).GetMass()))
 	}
 	next.state.Locales = slices.DeleteFunc(next.state.Locales, func(count *LocaleCount) bool { return count.Mass == 0 })
 	return p.replaceSeeds(0, next)
@@ -126,10 +146,7 @@ func (s *Seed) ComputeUnhintedShare() float64 {
 	if len(s.ListLocales()) == 0 {
 		return 0
 	}
-	totalMass := s.state.OtherLocaleMass
-	for _, count := range s.state.Locales {
-		totalMass += count.Mass
-	}
+	totalMass := s.state.OtherLocaleMass + s.state.sumHintedMass()
 	return math.Round(s.state.OtherLocaleMass/max(totalMass, minDivisor)*localeShareSteps) / localeShareSteps
 }
 
@@ -138,11 +155,7 @@ func (s *SeedState) computeLocaleShare(count *LocaleCount, otherMass float64) fl
 	if !count.isDisclosed() {
 		return 0
 	}
-	totalMass := otherMass
-	for _, other := range s.Locales {
-		totalMass += other.Mass
-	}
-	return count.Mass / max(totalMass, minDivisor)
+	return count.Mass / max(otherMass+s.sumHintedMass(), minDivisor)
 }
 
 // FindLocaleGroup returns the best group for the normalized hint tag, or else GetDefaultGroup.

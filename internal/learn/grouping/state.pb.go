@@ -620,7 +620,9 @@ type LocaleCount struct {
 	Mass       float64                `protobuf:"fixed64,2,opt,name=mass,proto3" json:"mass,omitempty"`
 	ClientMask uint64                 `protobuf:"fixed64,3,opt,name=client_mask,json=clientMask,proto3" json:"client_mask,omitempty"`
 	// The contributor IDs of the clients, until the locale is disclosed.
-	ClientIds     []uint64 `protobuf:"fixed64,4,rep,packed,name=client_ids,json=clientIds,proto3" json:"client_ids,omitempty"`
+	ClientIds []uint64 `protobuf:"fixed64,4,rep,packed,name=client_ids,json=clientIds,proto3" json:"client_ids,omitempty"`
+	// The mass of the counts that this one has replaced. It only ranks the count for a replacement, and belongs to no locale.
+	ReplacedMass  float64 `protobuf:"fixed64,5,opt,name=replaced_mass,json=replacedMass,proto3" json:"replaced_mass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +683,13 @@ func (x *LocaleCount) GetClientIds() []uint64 {
 		return x.ClientIds
 	}
 	return nil
+}
+
+func (x *LocaleCount) GetReplacedMass() float64 {
+	if x != nil {
+		return x.ReplacedMass
+	}
+	return 0
 }
 
 // NeighborComparison is the last finished measurement of a group's served model against that of its neighbor.
@@ -1446,14 +1455,15 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"migratedAt\x88\x01\x01\x12\x18\n" +
 	"\astalled\x18\x05 \x01(\bR\astalled\x12\x18\n" +
 	"\aexpired\x18\x06 \x01(\bR\aexpiredB\x0e\n" +
-	"\f_migrated_at\"y\n" +
+	"\f_migrated_at\"\x9e\x01\n" +
 	"\vLocaleCount\x12\x16\n" +
 	"\x06locale\x18\x01 \x01(\tR\x06locale\x12\x12\n" +
 	"\x04mass\x18\x02 \x01(\x01R\x04mass\x12\x1f\n" +
 	"\vclient_mask\x18\x03 \x01(\x06R\n" +
 	"clientMask\x12\x1d\n" +
 	"\n" +
-	"client_ids\x18\x04 \x03(\x06R\tclientIds\"\xf7\x01\n" +
+	"client_ids\x18\x04 \x03(\x06R\tclientIds\x12#\n" +
+	"\rreplaced_mass\x18\x05 \x01(\x01R\freplacedMass\"\xf7\x01\n" +
 	"\x12NeighborComparison\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\x04R\bneighbor\x12!\n" +
 	"\fclient_count\x18\x02 \x01(\rR\vclientCount\x12\x1b\n" +
