@@ -152,6 +152,22 @@ func (p windowPair) isUnreviewedMixture(events []api.Event) bool {
 	return false
 }
 
+// isJoinedByMergedCommunity reports whether the community stays in its group, into which no group was folded, and shares it only
+// with communities that the operator has merged. Their mixed centroid can be farther from one of them than a third group's.
+func (p windowPair) isJoinedByMergedCommunity(events []api.Event) bool {
+	remaining := p.current.excludeCommunities(func(other int) bool {
+		return other != p.community && p.hasEvent(events, windowPair{p.previous, p.current, other}.isOperatorMerge)
+	})
+	_, totalCount := p.current.countUpdates(p.community, 0)
+	for group, counts := range p.current.counts {
+		if float64(counts[p.community]) > lostShare*totalCount &&
+			min(p.previous.computeShare(p.community, group), remaining.computeShare(p.community, group)) >= keptShare {
+			return !p.hasEvent(events, func(event api.Event) bool { return event.Successor == group })
+		}
+	}
+	return false
+}
+
 // checkCommunities verifies that a community with a group of its own keeps one, unless the operator merges it.
 // While seeds still compete, a community may hold one briefly and then move. So a group that
 // was held for less than settledEpochCount epochs counts as lost only if the reviewer merged it away.
@@ -193,7 +209,7 @@ func checkCommunities(history *History, result *CheckResult) {
 				}
 			case keptCount > lostShare*totalCount:
 				result.ObservationCount++
-			case pair.isUnreviewedMixture(history.Events):
+			case pair.isUnreviewedMixture(history.Events) || pair.isJoinedByMergedCommunity(history.Events):
 				ownedSince[community] = 0
 			default:
 				if previous.lastEpoch+1 >= ownedSince[community]+settledEpochCount || pair.hasEvent(history.Events, pair.isForeignMerge) {

@@ -86,17 +86,25 @@ func summarizeNoisyModel(working, served, previous []float32) ServedModel {
 	return ServedModel{NoisyChange: change}
 }
 
+// hasRestore reports whether a restore has a version above after, up to and including last.
+func (h *History) hasRestore(after, last uint64) bool {
+	return slices.ContainsFunc(h.Events, func(event api.Event) bool {
+		return event.Type == api.EventRestore && after < event.Version && event.Version <= last
+	})
+}
+
 // checkNoisyMarks is checkServedMarks and checkServedSteps for a private task, in which noise moves every parameter.
 //
 // A group releases its updates in order, so its counts divide its marks into those of a release, those of the one before,
 // and the unreleased. Over the whole run, the first must rise far beyond chance, the second clearly less, since only
 // momentum moves them, and the third no more than chance explains.
+// A restored sum has several times the noise, so its marks do not count for the rise.
 func checkNoisyMarks(history *History, result *CheckResult) {
-	const minMarkCount, deviationCount, maxFormerRate = 100, 6, 0.9
+	const minMarkCount, minUnrestoredCount, deviationCount, maxFormerRate = 100, 30, 6, 0.9
 	updates := history.listAcknowledged()
 	slices.SortFunc(updates, func(a, b *Update) int { return cmp.Compare(a.Receipts[0].Epoch, b.Receipts[0].Epoch) })
 	groups := history.buildLineage()
-	var former, released, unreleased []float64
+	var former, released, unrestored, unreleased []float64
 	// releaseIndexes holds the index of the first group list that counts an update as released, and lastIndexes that of
 	// a group's last change.
 	releaseIndexes, lastIndexes := map[*Update]int{}, map[uint64]int{}
@@ -126,6 +134,9 @@ func checkNoisyMarks(history *History, result *CheckResult) {
 				}
 				if class != nil && isStep && update.Mark != noMark && update.Mark < len(change) {
 					*class = append(*class, float64(change[update.Mark]))
+					if class == &released && !history.hasRestore(update.Receipts[0].Epoch, list.Version) {
+						unrestored = append(unrestored, float64(change[update.Mark]))
+					}
 				}
 			}
 			if change != nil {
@@ -141,10 +152,10 @@ func checkNoisyMarks(history *History, result *CheckResult) {
 		count := float64(max(len(changes), 1))
 		return floats.Sum(changes) / count, deviationCount / math.Sqrt(count)
 	}
-	releasedMean, chance := computeMean(released)
-	if !(releasedMean > chance) {
-		result.addViolation("%d marks rose by a mean of only %.2f deviations at their release", len(released), releasedMean)
+	if mean, chance := computeMean(unrestored); len(unrestored) >= minUnrestoredCount && !(mean > chance) {
+		result.addViolation("%d marks rose by a mean of only %.2f deviations at their release", len(unrestored), mean)
 	}
+	releasedMean, _ := computeMean(released)
 	if mean, chance := computeMean(former); mean > maxFormerRate*releasedMean+chance {
 		result.addViolation("marks rose by a mean of %.2f deviations at their release, and %.2f at the next", releasedMean, mean)
 	}

@@ -1,9 +1,11 @@
 package verify
 
 import (
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -212,6 +214,41 @@ func TestDilutedGroupIsLostIfAReviewCouldSeparateIt(t *testing.T) {
 		}
 		if failed := listFailedChecks(history); slices.Contains(failed, CheckCommunities) != test.isViolation {
 			t.Errorf("%s: failed checks are %v; a violation of %s is expected: %t", name, failed, CheckCommunities, test.isViolation)
+		}
+	}
+}
+
+func TestDilutedGroupIsKeptOnlyIfTheOperatorHasDisplacedTheOtherCommunity(t *testing.T) {
+	const group, otherGroup = communityCount, 1
+	review := api.Event{Type: api.EventRetire, Version: 1, Group: 99, Successor: 1}
+	merge := api.Event{Type: api.EventMerge, Source: operatorSource, Version: testEpochCount - 1, Group: otherGroup, Successor: 98}
+	for name, test := range map[string]struct {
+		events      []api.Event
+		isViolation bool
+	}{
+		"the operator's merge": {[]api.Event{review, merge}, false},
+		"no merge":             {[]api.Event{review}, true},
+		"the reviewer's merge": {[]api.Event{review, {Type: api.EventMerge, Version: merge.Version, Group: otherGroup, Successor: 98}}, true},
+		"a fold into the group": {
+			[]api.Event{review, merge, {Type: api.EventRetire, Version: testEpochCount, Group: 97, Successor: group}}, true,
+		},
+	} {
+		builder := newHistoryBuilder()
+		builder.chooseGroup = func(community int, epoch uint64) uint64 {
+			if community == 0 && epoch == testEpochCount {
+				return group
+			}
+			return computeTestGroup(community, epoch)
+		}
+		history := builder.buildHistory()
+		history.Events = append(history.Events, test.events...)
+		var result CheckResult
+		checkCommunities(history, &result)
+		isLost := slices.ContainsFunc(result.Violations, func(violation string) bool {
+			return strings.HasPrefix(violation, fmt.Sprint("community ", communityCount-1))
+		})
+		if isLost != test.isViolation {
+			t.Errorf("%s: the violations are %q; one of the last community is expected: %t", name, result.Violations, test.isViolation)
 		}
 	}
 }
