@@ -95,11 +95,9 @@ func (d *driver) editCatalog(ctx context.Context, e *editor, view *ledger.View) 
 			d.Logger.Warn("dropped intents that cannot be carried out", "epoch", sealed.number, "error", err)
 		}
 	}
-	batch, err := e.encodeSeeds(ctx, stepped)
-	if err != nil {
-		return err
-	}
-	return d.Catalog.Replicate(ctx, batch, view.GetNextStamp(), view.Control.Voters)
+	return e.encodeSeeds(ctx, stepped, func(batch *catalog.Batch) error {
+		return d.Catalog.Replicate(ctx, batch, view.GetNextStamp(), view.Control.Voters)
+	})
 }
 
 // recordProposalFailure blames the operations only if the ledger has refused the content of the Publish command.
@@ -170,8 +168,9 @@ func (e *editor) addEvents(events ...engine.Event) {
 	}
 }
 
-// encodeSeeds replaces the seeds of the Publish command, which are those of stepped, with the edited ones. It returns their new blobs.
-func (e *editor) encodeSeeds(ctx context.Context, stepped *engine.State) (*catalog.Batch, error) {
+// encodeSeeds replaces the seeds of the Publish command, which are those of stepped, with the edited ones.
+// It passes their new blobs to replicate in batches, since an erasure can rewrite the buffer of every group.
+func (e *editor) encodeSeeds(ctx context.Context, stepped *engine.State, replicate func(*catalog.Batch) error) error {
 	edited, unchangedCentroids := e.state, map[uint64][]byte{}
 	bases := map[uint64][]*ledgerpb.Base{}
 	for _, record := range e.publish.Seeds {
@@ -185,13 +184,16 @@ func (e *editor) encodeSeeds(ctx context.Context, stepped *engine.State) (*catal
 	batch := &catalog.Batch{}
 	for _, seed := range edited.Pool.ListSeeds() {
 		record, err := batch.AddSeed(ctx, seed, edited.Groups[seed.ID], unchangedCentroids[seed.ID])
+		if err == nil && batch.IsFull() {
+			err, batch = replicate(batch), &catalog.Batch{}
+		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 		record.Bases = bases[seed.ID]
 		e.publish.Seeds = append(e.publish.Seeds, record)
 	}
-	return batch, nil
+	return replicate(batch)
 }
 
 // maxFoldBytes bounds the models of the merges and retirements of one epoch, each of which mixes two candidates on the leader.

@@ -35,20 +35,20 @@ func (r *Runner) recordWork(sealed *sealedEpoch, unit workUnit) {
 	r.Capacity.RecordProgress(sealed.number, len(sealed.isCompleted))
 }
 
-// newReadRecorder returns the argument of catalog.WithReadObserver for the step of the seed id, which can read dozens of blobs.
+// newReadRecorder returns the argument of catalog.WithTransferObserver for the step of the seed id, which can read dozens of blobs.
 // An id of 0 stands for the leader's edits.
 func (r *Runner) newReadRecorder(sealed *sealedEpoch, id uint64) func() {
 	var readCount atomic.Uint64
 	return func() { r.recordWork(sealed, workUnit{workReadBlob, id, readCount.Add(1)}) }
 }
 
-// withEditTimeout returns a context that ends once the leader's edits have read no blob for timeout.
-// An erasure reads the buffer of each group that its clients have updated, so no fixed time is enough.
+// withEditTimeout returns a context that ends once the leader's edits have read and written no blob for timeout.
+// An erasure rewrites the buffer of each group that its clients have updated, so no fixed time is enough.
 func (r *Runner) withEditTimeout(ctx context.Context, sealed *sealedEpoch, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("the edits have made no progress for %v", timeout)) })
 	recordRead := r.newReadRecorder(sealed, 0)
-	ctx = catalog.WithReadObserver(ctx, func() {
+	ctx = catalog.WithTransferObserver(ctx, func() {
 		timer.Reset(timeout)
 		recordRead()
 	})

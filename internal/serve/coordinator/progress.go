@@ -28,9 +28,26 @@ func boundByProgress[Progress comparable](ctx context.Context, getProgress func(
 	return ctx, func() { cancel(nil) }
 }
 
-// runWhilePublishing calls run with a context that ends once no epoch has been published for operatorTimeout.
+// epochProgress changes with each publication, and with each new unit of an epoch's work, of which there is a finite number.
+type epochProgress struct {
+	version      uint64
+	lastWorkTime time.Time
+}
+
+func (c *Coordinator) getEpochProgress() epochProgress {
+	view := c.Ledger.GetView()
+	progress := epochProgress{version: view.Catalog.GetVersion()}
+	for _, voter := range view.Control.Voters {
+		if workTime := c.Capacity.GetProgressTime(voter); workTime.After(progress.lastWorkTime) {
+			progress.lastWorkTime = workTime
+		}
+	}
+	return progress
+}
+
+// runWhilePublishing calls run with a context that ends once no epoch has progressed or been published for operatorTimeout.
 func (c *Coordinator) runWhilePublishing(ctx context.Context, run func(context.Context) error) error {
-	ctx, cancel := boundByProgress(ctx, func() uint64 { return c.Ledger.GetView().Catalog.Version })
+	ctx, cancel := boundByProgress(ctx, c.getEpochProgress)
 	defer cancel()
 	return addCause(ctx, run(ctx))
 }

@@ -90,6 +90,15 @@ func (b *Batch) AddVector(values []float32) ([]byte, error) {
 	return b.vectorDigests[identity], nil
 }
 
+// IsFull reports whether Replicate would use all its parallel writes for the batch, so that a larger one only takes more memory.
+func (b *Batch) IsFull() bool {
+	byteCount := 0
+	for _, chunk := range b.chunks {
+		byteCount += len(chunk.Data)
+	}
+	return byteCount >= parallelReplicationCount*maxReplicationBytes
+}
+
 // markCommon records that every node will read a blob of the batch.
 func (b *Batch) markCommon(manifest blob.Manifest) {
 	for _, digest := range manifest.AppendDigests(nil) {
@@ -120,7 +129,7 @@ func (s *Store) Replicate(ctx context.Context, batch *Batch, stamp uint64, voter
 	transfers.SetLimit(parallelReplicationCount)
 	for _, placement := range []blob.Placement{blob.PlacementCopies, blob.PlacementFragments} {
 		for _, part := range batch.splitChunks(placement, unchanged, maxReplicationBytes) {
-			transfers.Go(func() error { return s.blobs.Write(ctx, stamp, part, voters, placement) })
+			transfers.Go(func() error { return reportTransfer(ctx, s.blobs.Write(ctx, stamp, part, voters, placement)) })
 		}
 	}
 	if err := transfers.Wait(); err != nil {
