@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -8,8 +10,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/storage/objectstore"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -303,4 +307,35 @@ func TestPruningKeepsLinksAndForeignFiles(t *testing.T) {
 	for _, path := range paths {
 		readTestFile(t, path)
 	}
+}
+
+// tickingStore sends two ticks during each read of an object.
+type tickingStore struct {
+	objectstore.Store
+	ticks chan time.Time
+}
+
+func (s tickingStore) Get(ctx context.Context, key string) ([]byte, error) {
+	if strings.Contains(key, "/objects/") {
+		s.ticks <- time.Time{}
+		s.ticks <- time.Time{}
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func TestRestoreAcceptsTheRecordsThatBridgeASlowDestination(t *testing.T) {
+	t.Parallel()
+	c, destination := startTestCluster(t, 1, nil), t.TempDir()
+	c.createTask()
+	c.requireOutput("Verified", "backup", "--to", destination)
+	backups := require.Value(openBackups(t.Context(), destination)).Tasks[0]
+	var plain, bridged bytes.Buffer
+	require.NoError(t, backups.ReadBackup(t.Context(), backups.Latest.ID, &plain))
+	slow := tickingStore{backups.Store, make(chan time.Time)}
+	backups.Store = slow
+	require.NoError(t, backups.StreamBackup(t.Context(), backups.Latest.ID, &bridged, slow.ticks))
+	require.True(t, bridged.Len() > plain.Len(), "the ticks have added no byte to %d", plain.Len())
+	path := writeTestFile(t, filepath.Join(t.TempDir(), "backup"), bridged.Bytes())
+	c.requireOutput("restored", "restore", path, "--task", "copy")
+	c.requireOutput("restored", "restore", path, "--replace", "--yes")
 }

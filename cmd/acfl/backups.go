@@ -63,14 +63,10 @@ func listBackups(ctx context.Context, destination string, verifies bool, warning
 		for _, id := range task.LostIDs {
 			damage = append(damage, fmt.Errorf("backup %s of task %s is lost", id, task.Task))
 		}
-		for _, id := range task.IDs {
-			summary, err := task.ReadSummary(ctx, id)
-			if err == nil && verifies {
-				err = task.ReadBackup(ctx, id, io.Discard)
-			}
-			if err == nil {
-				list.Backups = append(list.Backups, summary)
-			} else if err = fmt.Errorf("backup %s of task %s: %w", id, task.Task, err); errors.Is(err, repository.ErrDamaged) {
+		summaries, readErrors := task.ReadSummaries(ctx, verifies)
+		list.Backups = append(list.Backups, summaries...)
+		for _, err := range readErrors {
+			if errors.Is(err, repository.ErrDamaged) {
 				damage = append(damage, err)
 			} else {
 				failures = append(failures, err)

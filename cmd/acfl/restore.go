@@ -1,12 +1,14 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +16,9 @@ import (
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/storage/backup/repository"
 )
+
+// keepAliveInterval bounds the silence of a restore from a slow destination. It must be below limits.transfer_timeout.
+const keepAliveInterval = time.Second
 
 // restoreResult has the event of one task, or with --all-tasks that of each.
 type restoreResult struct {
@@ -193,11 +198,17 @@ func (f *restoreFlags) restoreTask(call operatorCall, admin *client.Admin, backu
 	reader, writer := call.openPipe()
 	readErrors := make(chan error, 1)
 	go func() {
-		err := backups.ReadBackup(call.ctx, cmp.Or(f.backupID, backups.Latest.ID), writer)
+		err := backups.StreamBackup(call.ctx, cmp.Or(f.backupID, backups.Latest.ID), writer, time.Tick(keepAliveInterval))
 		readErrors <- err
 		writer.CloseWithError(err)
 	}()
-	event, err := f.sendBackup(call, admin, reader)
+	// The node's timeout starts with the request, so that waits until the manifest is read.
+	var event api.Event
+	stream := bufio.NewReader(reader)
+	_, err := stream.Peek(1)
+	if err == nil {
+		event, err = f.sendBackup(call, admin, stream)
+	}
 	reader.Close()
 	if readErr := <-readErrors; err != nil && readErr != nil && !errors.Is(readErr, io.ErrClosedPipe) {
 		err = readErr

@@ -237,5 +237,10 @@ func WriteInventory(
 		}
 		next.Tasks[task.Task] = entry
 	}
-	return writeDocument(ctx, store, inventoryKey, next)
+	if err = writeDocument(ctx, store, inventoryKey, next); errors.Is(err, ErrDamaged) {
+		// A concurrent command can replace it before it is read back.
+		var other inventory
+		err = readDocument(ctx, store, inventoryKey, &other, &other.FormatVersion)
+	}
+	return err
 }

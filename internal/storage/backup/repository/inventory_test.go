@@ -126,3 +126,22 @@ func TestDeletionByASlowerConcurrentRunIsNoLoss(t *testing.T) {
 	lostIDs := require.Value(ReadContents(t.Context(), store)).FindTask(r.Task).LostIDs
 	require.True(t, len(deletedIDs) == 1 && len(lostIDs) == 0, "%v are deleted and %v lost, expected 1 and 0", deletedIDs, lostIDs)
 }
+
+func TestOnlyADamagedReplacementOfTheInventoryFailsItsWrite(t *testing.T) {
+	for _, isDamaged := range []bool{false, true} {
+		store := newMemoryStore()
+		writer := store
+		writer.intercept = func(operation, key string) error {
+			if operation != "get" || key != inventoryKey {
+				return nil
+			} else if isDamaged {
+				return store.Put(t.Context(), key, []byte("damaged"))
+			}
+			return writeDocument(t.Context(), store, key, inventory{FormatVersion: formatVersion})
+		}
+		err := WriteInventory(t.Context(), writer, nil, func(context.Context) (api.TaskList, error) {
+			return api.TaskList{Tasks: []api.TaskSummary{{Name: api.DefaultTaskName, TaskID: "task"}}}, nil
+		})
+		require.True(t, (err != nil) == isDamaged, "isDamaged is %t, and the error %v", isDamaged, err)
+	}
+}
