@@ -108,6 +108,8 @@ type selector struct {
 	state       selectionState
 	// incumbent is nil if state.Incumbent is.
 	initial, incumbent *Model
+	// hasData is set once computeLoss has returned a value other than NaN.
+	hasData bool
 }
 
 // getSelection returns nil unless loadModels has succeeded.
@@ -257,23 +259,13 @@ func (s *selector) selectCandidate(ctx context.Context, manifest *api.Manifest) 
 	if err != nil {
 		return nil, err
 	}
-	if math.IsInf(initialLoss, 1) {
-		if manifest.NeedsLocalStatistics {
-			// Only a model that the device has evaluated leaves Tried set.
-			return s.deployWithoutOffer(len(s.state.Tried) > 0)
-		}
-		if key := manifest.FindLocaleKey(s.options.Locale); slices.Contains(manifest.UnpublishedLocales, key) {
-			return s.deployWithoutOffer(s.incumbent != nil && slices.Contains(manifest.Locales[key], s.state.Incumbent.ID))
-		}
-		return s.deployUnchecked(ctx, candidates[0])
-	}
 	incumbentLoss, err := s.evaluateModel(SourceIncumbent, s.incumbent)
 	if err != nil {
 		return nil, err
 	}
 	best := offer{loss: math.Inf(1)}
 	for _, group := range candidates {
-		if !s.isUntried(group) || s.isIncumbent(group) {
+		if !s.hasData || !s.isUntried(group) || s.isIncumbent(group) {
 			continue
 		}
 		next, err := s.downloadOffer(ctx, group)
@@ -288,6 +280,9 @@ func (s *selector) selectCandidate(ctx context.Context, manifest *api.Manifest) 
 			best = next
 		}
 	}
+	if math.IsInf(min(best.loss, incumbentLoss, initialLoss), 1) {
+		return s.selectWithoutLoss(ctx, manifest, candidates[0])
+	}
 	losses := map[api.ModelSource]float64{api.SourceOffer: best.loss, api.SourceIncumbent: incumbentLoss, api.SourceInitial: initialLoss}
 	source, excess := api.SelectModel(losses, s.state.Excess)
 	if s.state.Excess, s.state.Tried = excess, tried; source == api.SourceOffer {
@@ -300,6 +295,18 @@ func (s *selector) selectCandidate(ctx context.Context, manifest *api.Manifest) 
 		return nil, err
 	}
 	return s.getSelection(), nil
+}
+
+// selectWithoutLoss is the choice of a device on whose data, if it has any, no model has a finite loss.
+func (s *selector) selectWithoutLoss(ctx context.Context, manifest *api.Manifest, first *api.PublishedGroup) (*Selection, error) {
+	if manifest.NeedsLocalStatistics {
+		// Only a model that the device has evaluated leaves Tried set.
+		return s.deployWithoutOffer(len(s.state.Tried) > 0)
+	}
+	if key := manifest.FindLocaleKey(s.options.Locale); slices.Contains(manifest.UnpublishedLocales, key) {
+		return s.deployWithoutOffer(s.incumbent != nil && slices.Contains(manifest.Locales[key], s.state.Incumbent.ID))
+	}
+	return s.deployUnchecked(ctx, first)
 }
 
 func (s *selector) isUntried(group *api.PublishedGroup) bool {
@@ -319,7 +326,7 @@ func (s *selector) evaluateModel(source ModelSource, model *Model) (float64, err
 	if err != nil {
 		return 0, fmt.Errorf("evaluate the %s model: %w", source, err)
 	}
-	if convertIfFinite[float64](loss) == nil {
+	if s.hasData = s.hasData || !math.IsNaN(loss); convertIfFinite[float64](loss) == nil {
 		return math.Inf(1), nil
 	}
 	return loss, nil

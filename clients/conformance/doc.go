@@ -37,8 +37,10 @@
 //	frozen              "frozen SUM" of the bytes of all frozen tensors. The external ones are in the safetensors file
 //	                    that the environment variable EXTERNAL_TENSORS names
 //	graph               "graph SUM" of the bytes of the task's graph
-//	select URL TARGET   "selected SOURCE GROUP VALUE CALLS SUM"; it selects from a published directory by the loss of decide.
-//	                    VALUE has two decimals, CALLS counts the losses, and SUM is as for frozen
+//	select URL TARGET [INITIAL_FACTOR]
+//	                    "selected SOURCE GROUP VALUE CALLS SUM"; it selects from a published directory by the loss of decide.
+//	                    VALUE has two decimals, CALLS counts the losses, and SUM is as for frozen. INITIAL_FACTOR
+//	                    multiplies the loss of the initial model, whose VALUE is 0
 //	selected            as select, for the stored model, or "selected none"; it makes no request
 //	cancel              "cancelled IS_UPLOAD_PENDING"; a round, which another thread cancels at the next line of input.
 //	                    The next command creates a new client. Only C has it

@@ -15,6 +15,7 @@ func init() {
 	scenarios["unstorable_decision"] = checkUnstorableDecision
 	scenarios["full_disk_withdrawal"] = checkWithdrawalOnFullDisk
 	scenarios["full_disk_selection"] = checkPublishedWithdrawalOnFullDisk
+	scenarios["full_disk_new_state"] = checkNewStateOnFullDisk
 	scenarios["full_disk_new_task"] = checkFirstDownloadsOnFullDisk
 	suites["packed_model"].scenarios["full_disk"] = checkNewModelOnFullDisk
 }
@@ -51,6 +52,17 @@ func checkUnstorableDecision(t *testing.T, d *device) {
 func checkFirstDownloadsOnFullDisk(t *testing.T, d *device) {
 	d.setClockOffset(0)
 	d.limitFileSize(d.cluster.task.ParameterCount)
+	d.requireServedModel(t)
+}
+
+// checkNewStateOnFullDisk requires a check-in, and that no update is sent without being stored.
+func checkNewStateOnFullDisk(t *testing.T, d *device) {
+	d.requireReply("selected", "selected none")
+	d.limitFileSize(0)
+	d.checkIn()
+	d.requireError(upload, "")
+	d.requireMaxAttemptCount(kindUpload, 0)
+	d.killDriver()
 	d.requireServedModel(t)
 }
 

@@ -21,7 +21,7 @@ func init() {
 		"withdrawal": checkWithdrawal, "no_data": checkSelectionWithoutData, "invalid_files": checkInvalidFiles,
 		"frozen_tensors": checkPublishedFrozenTensors, "other_language": checkOtherLanguage, "wrong_url": checkWrongURL,
 		"other_directory": checkOtherDirectory, "damaged_state": checkDamagedSelection, "unpublished_locale": checkUnpublishedLocale,
-		"local_statistics": checkSelectionWithLocalStatistics,
+		"local_statistics": checkSelectionWithLocalStatistics, "initial_loss": checkSelectionWithoutFiniteInitialLoss,
 	} {
 		suites["constant_model"].scenarios["selection_"+name] = func(_ *testing.T, d *device) { check(startStaticHost(d)) }
 	}
@@ -255,7 +255,7 @@ func checkWithdrawal(h *staticHost) {
 func checkSelectionWithoutData(h *staticHost) {
 	h.publishModels(3)
 	h.requireSelection("NaN", "served 1 3.00 1")
-	h.requireSelection("NaN", "incumbent 1 3.00 1")
+	h.requireSelection("NaN", "incumbent 1 3.00 2")
 	h.requireSelection("1", "initial 0 0.00 2")
 	require.True(h.t, h.countDownloads(".safetensors") == 2, "the client has downloaded its incumbent again")
 }
@@ -268,10 +268,10 @@ func checkUnpublishedLocale(h *staticHost) {
 	// Its group has split, and the child is unpublished.
 	h.manifest.UnpublishedLocales = []string{"de"}
 	h.publishModels(1, 3)
-	h.requireSelection("NaN", "incumbent 2 2.00 1")
+	h.requireSelection("NaN", "incumbent 2 2.00 2")
 	h.manifest.Locales["de"] = []uint64{}
 	h.publishModels(1, 3)
-	h.requireSelection("NaN", "initial 0 0.00 1")
+	h.requireSelection("NaN", "initial 0 0.00 2")
 	h.requireStoredModel("initial 0 0.00")
 	h.requireSelection("NaN", "initial 0 0.00 1")
 	h.requireSelection("1", "served 1 1.00 3")
@@ -284,14 +284,27 @@ func checkSelectionWithLocalStatistics(h *staticHost) {
 	h.requireSelection("NaN", "served 1 1.00 1")
 	h.manifest.NeedsLocalStatistics = true
 	h.publishModels(1)
-	h.requireSelection("NaN", "initial 0 0.00 1")
+	h.requireSelection("NaN", "initial 0 0.00 2")
 	h.requireStoredModel("initial 0 0.00")
 	h.requireSelection("1", "served 1 1.00 2")
 	h.publishModels(2)
 	for range 2 {
-		h.requireSelection("NaN", "incumbent 1 1.00 1")
+		h.requireSelection("NaN", "incumbent 1 1.00 2")
 	}
 	h.requireSelection("2", "served 1 2.00 3")
+}
+
+// checkSelectionWithoutFiniteInitialLoss requires that such a device does not count as one without data.
+func checkSelectionWithoutFiniteInitialLoss(h *staticHost) {
+	h.publishModels(9, 2)
+	h.requireSelection("2 Infinity", "served 2 2.00 3")
+	for index, factor := range []string{"Infinity", "NaN"} {
+		h.publishModels(float32(10+index), 2)
+		h.requireSelection("2 "+factor, "incumbent 2 2.00 3")
+	}
+	// No model has a finite loss.
+	h.publishModels(12, 2)
+	h.requireSelection("Infinity", "served 1 12.00 3")
 }
 
 func checkInvalidFiles(h *staticHost) {

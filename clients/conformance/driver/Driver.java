@@ -225,7 +225,9 @@ final class Driver {
               : selector.selectModel(
                   candidate -> {
                     callCount.incrementAndGet();
-                    return 1 + Math.abs(candidate.parameters().get("w")[0] - Double.parseDouble(words[2]));
+                    float value = candidate.parameters().get("w")[0];
+                    double factor = value == 0 && words.length > 3 ? Double.parseDouble(words[3]) : 1;
+                    return factor * (1 + Math.abs(value - Double.parseDouble(words[2])));
                   });
       return model == null
           ? "selected none"

@@ -102,12 +102,13 @@ def sum_frozen_bytes(parameters: acfl.Parameters) -> int:
     return sum(sum(values.tobytes()) for name, values in parameters.items() if name != "w")
 
 
-def select_model(url: str = "", target: str = "") -> str:
+def select_model(url: str = "", target: str = "", initial_factor: str = "1") -> str:
     """Run the commands select and selected."""
     losses: list[float] = []
 
     def compute_loss(parameters: acfl.Parameters) -> float:
-        losses.append(1 + abs(float(parameters["w"].flat[0]) - float(target)))
+        value = float(parameters["w"].flat[0])
+        losses.append((1 + abs(value - float(target))) * (1 if value else float(initial_factor)))
         return losses[-1]
 
     path, tensors = Path(sys.argv[3], "published"), read_external_tensors()

@@ -45,10 +45,15 @@ func selectModel(ctx context.Context, command string) (_ string, err error) {
 	if command == "selected" {
 		selection, err = client.LoadSelectedModel(options)
 	} else {
-		require.Value(fmt.Sscanf(command, "select %s %g", &options.BaseURL, &target))
+		initialFactor := 1.0
+		_, _ = fmt.Sscanf(command, "select %s %g %g", &options.BaseURL, &target, &initialFactor) // The last is optional.
 		selection, err = client.SelectModel(ctx, options, func(model *client.Model) (float64, error) {
 			callCount++
-			return 1 + math.Abs(float64(model.Parameters["w"][0])-target), nil
+			value := float64(model.Parameters["w"][0])
+			if value == 0 {
+				return initialFactor * (1 + math.Abs(target)), nil
+			}
+			return 1 + math.Abs(value-target), nil
 		})
 	}
 	if selection == nil {

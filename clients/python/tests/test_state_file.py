@@ -3,6 +3,8 @@
 import errno
 import os
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing
 from pathlib import Path
 
@@ -70,6 +72,27 @@ def test_check_in_with_empty_outbox_succeeds_on_full_disk(cluster, tmp_path):
         client.check_in(np.ones(16))
     with closing(State(tmp_path / "state.db")) as state:
         assert state.get_value("min_version") >= version
+
+
+@pytest.mark.parametrize("max_file_bytes", [0, 600, 9000])
+def test_new_state_on_full_disk_is_created_by_a_later_write(tmp_path, max_file_bytes):
+    # The limit would also apply to the files of pytest.
+    program = f"""
+import resource, sys
+from acfl._state import State
+resource.setrlimit(resource.RLIMIT_FSIZE, ({max_file_bytes}, resource.RLIM_INFINITY))
+state = State(sys.argv[1])
+state.update_values({{"min_version": 7}})
+assert state.get_value("received") is None
+resource.setrlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+state.set_values({{"received": "token"}})
+"""
+    environment = {"PYTHONPATH": str(Path(acfl.__file__).parents[1])}
+    subprocess.run(
+        [sys.executable, "-Bc", program, tmp_path / "state"], env=environment, check=True
+    )
+    with closing(State(tmp_path / "state")) as state:
+        assert (state.get_value("min_version"), state.get_value("received")) == (7, "token")
 
 
 def test_upload_succeeds_without_space_for_reserve(cluster, tmp_path, monkeypatch):

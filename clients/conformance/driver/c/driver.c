@@ -28,6 +28,7 @@ struct behavior {
   size_t required_size;
   double target, held_out_target;
   int calls_before_nan;
+  double initial_factor;
   const char *failure;
   acfl_metric metric;
   int gradient_count, training_count, measurement_count;
@@ -313,7 +314,9 @@ static acfl_error *print_graph(void) {
 static const char *compute_candidate_loss(void *context, const acfl_model *model, const acfl_tensor_list *frozen, float *loss) {
   sum_frozen_bytes(*frozen);
   ((struct behavior *)context)->measurement_count++;
-  return compute_loss(context, model, loss);
+  const char *message = compute_loss(context, model, loss);
+  if (get_values(model)[0] == 0) *loss *= ((struct behavior *)context)->initial_factor;
+  return message;
 }
 
 /* Runs the commands select and selected. */
@@ -322,7 +325,7 @@ static acfl_error *select_model(const char **words) {
   snprintf(state_directory, sizeof state_directory, "%s/published", arguments[STATE_DIRECTORY]);
   acfl_client *selector;
   require(!create_client(words[1] ? words[1] : arguments[ENDPOINTS], state_directory, &selector), "valid options");
-  struct behavior behavior = {.target = words[1] ? atof(words[2]) : 0};
+  struct behavior behavior = {.target = words[1] ? atof(words[2]) : 0, .initial_factor = words[1] && words[3] ? atof(words[3]) : 1};
   acfl_selection *selection;
   acfl_error *error =
       words[1] ? acfl_select_model(selector, compute_candidate_loss, &behavior, &selection) : acfl_load_selected_model(selector, &selection);

@@ -273,6 +273,8 @@ class Client:
             assignment.signature,
             {"served_loss": served_loss, "local_loss": local_loss},
             self._upload_encoding,
+            # No request may precede the write of the outbox.
+            self.cluster.shared_bodies.find_initial_model(),
         )
         receipt, is_evaluation_requested = self._outbox.upload_update(
             assignment.last_sequence, assignment.ticket, int(example_count), body
@@ -395,10 +397,9 @@ class Client:
             return
         if stored_task_id is not None:
             _logger.warning("discarding the state of task %s for task %s", stored_task_id, task_id)
-        self._state.set_values(
-            {**dict.fromkeys(_TASK_KEYS), "client_id": client_id, "task_id": task_id},
-            deleted_namespaces=CACHE_NAMES,
-        )
+        # On a full disk the next write includes these values. Each cached body names its own task.
+        self._state.stage_values({"client_id": client_id, "task_id": task_id})
+        self._state.delete_values(_TASK_KEYS, CACHE_NAMES)
 
     def _request_model(
         self,

@@ -176,8 +176,12 @@ def _open_state(state_file: str | os.PathLike[str]) -> State:
 def _decide_model(
     store: "_Store", evaluate: EvaluateFunction, locale: str, max_candidates: int
 ) -> None:
+    has_data = False
+
     def measure_loss(model: Parameters) -> float:
+        nonlocal has_data
         loss = compute_loss(evaluate, model)
+        has_data |= loss is not None and not math.isnan(loss)
         return loss if loss is not None and math.isfinite(loss) else math.inf
 
     def evaluate_body(body: bytes, sha256: str) -> _Evaluation:
@@ -202,16 +206,12 @@ def _decide_model(
     known = {*store.tried, incumbent.sha256 if incumbent else None}
     new_groups = [group for group in candidates if group.model.sha256 not in known]
     initial = evaluate_body(store.bodies["initial"], store.manifest.shared_files["initial"].sha256)
-    if initial.loss == math.inf:
-        if has_untried_model:
-            _decide_without_data(store, locale, candidates[0])
-        return
     evaluations: dict[ModelSource, _Evaluation] = {"initial": initial}
     if incumbent is not None:
         evaluations["incumbent"] = evaluate_body(store.bodies["incumbent"], incumbent.sha256)
     losses = {source: evaluation.loss for source, evaluation in evaluations.items()}
     offer: tuple[Group, bytes] | None = None
-    for group in new_groups:
+    for group in new_groups if has_data else []:
         body = store.fetch_body("incumbent", group.model)
         evaluation = evaluate_body(body, group.model.sha256)
         # The device rule's tolerance would make a device alternate between two similar groups.
@@ -219,6 +219,10 @@ def _decide_model(
         if is_eligible and evaluation.loss < losses.get("served", math.inf):
             offer, losses["served"] = (group, body), evaluation.loss
             evaluations["served"] = evaluation
+    if min(losses.values()) == math.inf:
+        if has_untried_model:
+            _decide_without_data(store, locale, candidates[0])
+        return
     source, excess = select_source(losses, incumbent.excess if incumbent else 1.0)
     store.stage_statistics(evaluations[source].sha256, evaluations[source].statistics)
     if offer is not None and source == "served":

@@ -59,6 +59,10 @@ class SharedBodies:
 
         return self._get_decoded("reference", cache, create_entry)
 
+    def find_initial_model(self) -> Parameters | None:
+        """Return the reference model if it is in memory, as after any signature."""
+        return self._entries["reference"][1].parameters if "reference" in self._entries else None
+
     def get_frozen_tensors(self, cache: Cache | None) -> Parameters:
         """Return the frozen tensors, the external ones included."""
         self.verify_external_tensors()

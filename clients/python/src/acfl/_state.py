@@ -95,19 +95,25 @@ class State:
         # Damaged text must reach the comparison of checksums.
         self._database.text_factory = lambda text: text.decode(errors="replace")
         self._database.create_function("compute_checksum", 2, _compute_checksum)
+        self._page_bytes, self._has_table = page_bytes, False
+        self._min_reserve_bytes = _MIN_RESERVE_PAGE_COUNT * page_bytes
         try:
-            self._initialize(page_bytes)
+            self._initialize()
         except (sqlite3.Error, UnicodeDecodeError, AcflError) as error:
-            self.close()
-            raise _classify_open_error(error)(f"cannot open state_file {path}: {error}") from error
+            # An empty file on a full disk reads as empty, and gets its table with the first write.
+            if not ("disk" in str(error) and path is not None and os.path.getsize(path) == 0):
+                self.close()
+                error_type = _classify_open_error(error)
+                raise error_type(f"cannot open state_file {path}: {error}") from error
+            self._database.rollback()
         if self._tombstone_path is not None and self._tombstone_path.exists():
             self._pending_values |= dict.fromkeys(_MODEL_KEYS)
 
-    def _initialize(self, page_bytes: int) -> None:
+    def _initialize(self) -> None:
         # secure_delete and journal_size_limit leave no copy of an acknowledged update on disk.
         self._database.executescript(
             f"""
-            PRAGMA page_size = {page_bytes};
+            PRAGMA page_size = {self._page_bytes};
             PRAGMA locking_mode = EXCLUSIVE;
             PRAGMA synchronous = EXTRA;
             PRAGMA fullfsync = ON;
@@ -117,7 +123,7 @@ class State:
             """
         )
         (page_bytes,) = self._database.execute("PRAGMA page_size").fetchone()
-        self._min_reserve_bytes: int = _MIN_RESERVE_PAGE_COUNT * page_bytes
+        self._min_reserve_bytes = _MIN_RESERVE_PAGE_COUNT * page_bytes
         (version,) = self._database.execute("PRAGMA user_version").fetchone()
         if not 0 <= version <= _FORMAT_VERSION:
             raise AcflError(f"its format version is {version}, expected {_FORMAT_VERSION}")
@@ -137,6 +143,7 @@ class State:
         # This fails for a damaged name of a column.
         self._database.execute("SELECT key, value, checksum FROM state LIMIT 0")
         self._database.commit()
+        self._has_table = True
 
     def close(self) -> None:
         self._database.close()
@@ -146,6 +153,8 @@ class State:
         self._sync_visible_commit()
         if key in self._pending_values:
             return default if self._pending_values[key] is None else self._pending_values[key]
+        if not self._has_table:
+            return default
         query = "SELECT value, checksum FROM state WHERE key = ?"
         try:
             row = self._database.execute(query, (key,)).fetchone()
@@ -164,6 +173,8 @@ class State:
     ) -> None:
         """Delete the keys NAMESPACE.* and write values, in one transaction. None deletes a key."""
         with self._convert_write_errors(), self._database:
+            if not self._has_table:
+                self._initialize()
             for namespace in deleted_namespaces:
                 self._database.execute("DELETE FROM state WHERE key GLOB ?", (f"{namespace}.*",))
             for key, value in {**self._pending_values, **values}.items():
@@ -209,8 +220,8 @@ class State:
                 with suppress(OSError):
                     self._reserve_path.unlink()
 
-    def delete_values(self, keys: Collection[str]) -> None:
-        """Delete keys in one transaction. After reserve_space that succeeds on a full disk.
+    def delete_values(self, keys: Collection[str], namespaces: Collection[str] = ()) -> None:
+        """Delete keys and NAMESPACE.* at once. After reserve_space that succeeds on a full disk.
 
         If it fails, the keys read as absent, and stay in the file until the next successful write.
         """
@@ -219,7 +230,7 @@ class State:
             if self._reserve_path is not None:
                 with self._convert_write_errors():
                     self._reserve_path.unlink(missing_ok=True)
-            self.write_deletions()
+            self.write_deletions(namespaces)
         except AcflError as error:
             _logger.warning("postponing the deletion of %s: %s", sorted(keys), error)
 

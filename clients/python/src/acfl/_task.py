@@ -82,14 +82,19 @@ class Task:
         signature: NDArray[np.float32],
         losses: Mapping[str, float | None],
         encoding: Encoding,
+        initial: Parameters | None = None,
     ) -> bytes:
-        """Return the body of an upload. Losses that are None or out of range are left out."""
+        """Return the body of an upload. Losses that are None or out of range are left out.
+
+        initial is the task's initial model, which defines the masks. The default is served.
+        """
+        initial = initial or served
         tensors = encode_signature(signature, encoding)
         packed_deltas = {}
         for schema, delta in self._compute_deltas(served, trained):
             name = schema.name
             is_quantized = encoding in ("i8", "packed")
-            is_exact = schema.statistic or (is_quantized and _has_mask_delta(served[name], delta))
+            is_exact = schema.statistic or (is_quantized and _has_mask_delta(initial[name], delta))
             if encoding == "packed" and delta.size >= MIN_PACKED_LENGTH and not is_exact:
                 packed_deltas[name] = delta
             else:

@@ -59,6 +59,8 @@ public final class Assignment {
   Answer answer;
   // The head of the group. Null if that is the served model, or was not downloaded.
   Model headModel;
+  // The task's initial model. Null if the round has made no check-in.
+  Model initialModel;
   // Returns a held-out loss. It is the argument of the check-in, or null.
   Decision.LossFunction evaluator;
 

@@ -22,6 +22,7 @@ final class CheckIn {
   private final Sender sender;
   private final TaskCache taskCache;
   private final Task task;
+  private final Model initialModel;
   private final ModelDecoder decoder;
   // Holds the last model's body under its ETag.
   private final StoredFile modelFile;
@@ -42,6 +43,7 @@ final class CheckIn {
     this.sender = sender;
     this.taskCache = taskCache;
     task = taskCache.getTask();
+    initialModel = taskCache.getReference().model;
     decoder = new ModelDecoder(directory, sender, task, taskCache.getReference(), encoding);
     modelFile = directory.getFile("model");
     lastModel = modelFile.readCachedContent();
@@ -80,6 +82,7 @@ final class CheckIn {
     }
     Assignment assignment = reply.assignment;
     assignment.evaluator = evaluator;
+    assignment.initialModel = initialModel;
     String token = assignment.headers.receivedToken();
     var nextFloor =
         new VersionFloor.Value(

@@ -165,23 +165,12 @@ public final class ModelSelector implements Closeable {
       }
       Map<ModelSource, Double> losses = new EnumMap<>(ModelSource.class);
       losses.put(ModelSource.INITIAL, computeLoss(lossFunction, null, ModelSource.INITIAL));
-      if (!Double.isFinite(losses.get(ModelSource.INITIAL))) {
-        if (manifest.needsLocalStatistics) {
-          // Only a model that the device has evaluated leaves tried set.
-          return deployModel(state.tried().isEmpty() ? state.replaceChoice(null, 1, state.tried()) : state, ModelSource.INCUMBENT);
-        }
-        Manifest.Group first = candidates.groups().get(0);
-        if (manifest.isUnpublished(locale)) {
-          first = incumbent != null && manifest.listLocaleGroups(locale).contains(incumbent.id()) ? incumbent : null;
-        }
-        ModelSource source = first == null || isIncumbent(first) ? ModelSource.INCUMBENT : ModelSource.SERVED;
-        return deployModel(state.replaceChoice(first, 1, Collections.emptyList()), source);
-      }
       double incumbentLoss = incumbent == null ? Double.NaN : computeLoss(lossFunction, incumbent, ModelSource.INCUMBENT);
       losses.put(ModelSource.INCUMBENT, incumbentLoss);
+      boolean hasData = !losses.values().stream().allMatch(loss -> loss.isNaN());
       Manifest.Group offer = null;
       for (Manifest.Group group : candidates.groups()) {
-        if (!isIncumbent(group) && !isTried(group)) {
+        if (hasData && !isIncumbent(group) && !isTried(group)) {
           double loss = computeLoss(lossFunction, group, ModelSource.SERVED);
           // The device rule tolerates a slightly higher loss only for the next model of the same group.
           boolean isEligible = group.id() == ownId || !Double.isFinite(incumbentLoss) || loss < incumbentLoss;
@@ -191,10 +180,27 @@ public final class ModelSelector implements Closeable {
           }
         }
       }
+      if (losses.values().stream().noneMatch(Double::isFinite)) {
+        return selectWithoutLoss(candidates.groups().get(0));
+      }
       DeviceRule rule = DeviceRule.selectModel(losses, state.excess());
       Manifest.Group selected =
           rule.source() == ModelSource.SERVED ? offer : rule.source() == ModelSource.INCUMBENT ? incumbent : null;
       return deployModel(state.replaceChoice(selected, rule.excess(), candidates.tried()), rule.source());
+    }
+
+    /** Is the choice of a device on whose data, if it has any, no model has a finite loss. */
+    private PublishedModel selectWithoutLoss(Manifest.Group first) throws IOException {
+      if (manifest.needsLocalStatistics) {
+        // Only a model that the device has evaluated leaves tried set.
+        return deployModel(state.tried().isEmpty() ? state.replaceChoice(null, 1, state.tried()) : state, ModelSource.INCUMBENT);
+      }
+      if (manifest.isUnpublished(locale)) {
+        Manifest.Group incumbent = state.incumbent();
+        first = incumbent != null && manifest.listLocaleGroups(locale).contains(incumbent.id()) ? incumbent : null;
+      }
+      ModelSource source = first == null || isIncumbent(first) ? ModelSource.INCUMBENT : ModelSource.SERVED;
+      return deployModel(state.replaceChoice(first, 1, Collections.emptyList()), source);
     }
 
     private boolean isTried(Manifest.Group group) {

@@ -131,7 +131,10 @@ final class Round {
       float[] signature = isTraining ? learner.computeSignature() : null;
       // The cluster delays its releases for the reports of the devices that offer to evaluate.
       isEvaluator = !Double.isNaN(learner.evaluateModel(reference.model));
-      isDeciding = !Double.isNaN(learner.computeLoss(reference.model)) || isEvaluator;
+      isDeciding =
+          !Double.isNaN(learner.computeLoss(reference.model))
+              || isEvaluator
+              || !Double.isNaN(learner.computeLoss(getDeployedModel()));
       learner.setStep("download");
       return client.checkIn(
           signature, isEvaluator ? learner::evaluateModel : null, isDeciding, getIncumbentEntry());

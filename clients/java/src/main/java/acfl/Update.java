@@ -1,5 +1,6 @@
 package acfl;
 
+import java.nio.FloatBuffer;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -48,7 +49,8 @@ public record Update(
     var packedEncoder = new PackedEncoder();
     for (TensorSchema schema : assignment.getTask().listTrainableTensors()) {
       float[] delta = computeDelta(assignment, startModel, schema);
-      if (encoding == Encoding.F32 || schema.isStatistic() || hasMaskDelta(trained.get(schema.name()), delta)) {
+      Values initialValues = assignment.initialModel.getValues(schema.name());
+      if (encoding == Encoding.F32 || schema.isStatistic() || hasMaskDelta(initialValues.viewElements(), delta)) {
         builder.addF32(schema.name(), schema.shape(), delta);
       } else if (encoding == Encoding.PACKED && delta.length >= PackedEncoder.MIN_TENSOR_LENGTH) {
         packedEncoder.addDelta(schema, delta);
@@ -81,9 +83,9 @@ public record Update(
   }
 
   /** Reports whether the delta of a mask, as from weight decay, would set its neighbors' scale. */
-  private static boolean hasMaskDelta(float[] trainedValues, float[] delta) {
+  private static boolean hasMaskDelta(FloatBuffer initialValues, float[] delta) {
     for (int index = 0; index < delta.length; index++) {
-      if (trainedValues[index] - delta[index] <= MAX_MASK_VALUE && delta[index] != 0) {
+      if (initialValues.get(index) <= MAX_MASK_VALUE && delta[index] != 0) {
         return true;
       }
     }

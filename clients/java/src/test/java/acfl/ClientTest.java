@@ -632,6 +632,22 @@ public final class ClientTest {
     }
   }
 
+  @Test
+  public void undefinedInitialLossDoesNotDisableTheDeviceRule() throws IOException {
+    var learner = new Bf16Learner();
+    learner.target = 100;
+    runRound(NODE_URL, learner);
+    float deployedValue = learner.parameters.get("w")[0];
+    var laterLearner =
+        new Bf16Learner() {
+          @Override
+          public double computeLoss() {
+            return parameters.get("w")[0] == deployedValue ? 1 : Double.NaN;
+          }
+        };
+    assertEquals(ModelSource.INCUMBENT, runRound(NODE_URL, laterLearner).bestSource());
+  }
+
   @Test(timeout = 120_000)
   public void roundsTrainFromCandidateAndKeepItFromBeingServed() throws IOException {
     // Training raises w[0], and with it this loss.
