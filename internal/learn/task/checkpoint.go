@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/acfl/acfl/internal/base/textfile"
 	"github.com/acfl/acfl/internal/learn/tensor"
 )
 
@@ -69,7 +70,7 @@ func findCheckpoint(directory string) (string, error) {
 
 // readShards combines the tensors and the metadata of the files that the index names.
 func readShards(indexPath string) (*tensor.File, error) {
-	body, err := os.ReadFile(indexPath)
+	body, err := textfile.Read(indexPath)
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,10 @@ func writeCheckpoint(t *testing.T, changedFiles map[string]string) string {
 
 func TestShardedCheckpointIsOneTask(t *testing.T) {
 	variant := map[string]string{indexName: "", "model.safetensors.index.fp16.json": validIndex}
-	for _, path := range []string{writeCheckpoint(t, nil), filepath.Join(writeCheckpoint(t, nil), indexName), writeCheckpoint(t, variant)} {
+	withByteOrderMark := map[string]string{indexName: "\ufeff" + validIndex + "\r\n"}
+	for _, path := range []string{
+		writeCheckpoint(t, nil), filepath.Join(writeCheckpoint(t, nil), indexName), writeCheckpoint(t, variant), writeCheckpoint(t, withByteOrderMark),
+	} {
 		created, _, err := ParseNew(EncodeWithOptions(require.Value(ReadCheckpoint(path)), []byte("{}")))
 		require.NoError(t, err)
 		require.True(t, created.ParameterCount == 2 && len(created.Tensors[0].Aliases) == 1 && created.Format == "flax",
