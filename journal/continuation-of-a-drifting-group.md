@@ -55,6 +55,22 @@ The independent tester `lineage` (a model) then found two wrong models in a roll
 And all entries of the younger ID were, so a dialect that descended from a good one returned with its language's model (0.006 to 0.48).
 The invariant was false: while both groups train, the two histories are parallel, and no order of entry IDs makes them one. Withdrawing by version for both IDs might repair those two, but it was the fifth repair, and the bug is only a lost name.
 
+## A third attempt: the changed side keeps the ID
+
+This needs no state. If the child's clients had reported before, and under 4 of the other side have reported since their change, the split is reversed.
+The outdated side becomes the child, [keeps its model](bugs/idle-child-follows-parent.md), and retires once its clients have returned. It was built as an experiment of eight lines.
+
+| Case | Now | Reversed |
+|---|---|---|
+| 80 clients drift at once (`TestLargeCommunityThatDriftsAsAWholeKeepsItsGroup`) | Loses its ID | Keeps it |
+| Dialects under a rate limit, both cases | Lose their IDs | Keep them |
+| A drift over days | Loses its ID | Loses it: the old side still reports, so the split is right when it is made |
+| 20, 60 or 90 of 140 clients change while the others are idle (`TestNewDialectDoesNotTrainItsIdleLanguage`) | The language keeps its ID | The dialect takes it, in 4 of 4 cases |
+
+It was not kept. The first and the last case send the same updates up to the split, so no rule at that time gets both right, and the last error is the worse one.
+The language's name would describe 20 of its clients, and its clients without a signature would be served the dialect's model. A drifted community only loses a name and checkpoints, and its ID is redirected.
+Only a later correction can serve both, and each that was built gave one ID two histories.
+
 ## What remains
 
 A group of up to 40 clients is not split while most of one side have come from the other with their last report, and the other has not reported since.
