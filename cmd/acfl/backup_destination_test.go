@@ -339,3 +339,17 @@ func TestRestoreAcceptsTheRecordsThatBridgeASlowDestination(t *testing.T) {
 	c.requireOutput("restored", "restore", path, "--task", "copy")
 	c.requireOutput("restored", "restore", path, "--replace", "--yes")
 }
+
+func TestRestoreAsTheDefaultTaskGivesANewTaskID(t *testing.T) {
+	t.Parallel()
+	source, path := startTestCluster(t, 1, nil), filepath.Join(t.TempDir(), "backup")
+	source.createNamedTask("emoji")
+	source.requireOutput("Wrote", "backup", path, "--task", "emoji")
+	var ids []string
+	for range 2 {
+		target := startTestCluster(t, 1, nil)
+		target.requireOutput("restored", "restore", path)
+		ids = append(ids, queryCluster[api.TaskList](target, "task", "list").Tasks[0].TaskID)
+	}
+	require.True(t, ids[0] != ids[1], "both tasks have the ID %s", ids[0])
+}

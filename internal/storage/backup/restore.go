@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,7 +79,11 @@ func Restore(ctx context.Context, target Target, input io.Reader, now time.Time)
 	record.Version, record.SkippedMilliseconds = restored.Version, state.Task.Windows.GetOffsetMilliseconds()-formerOffset
 	state.Task.Restores = append(state.Task.Restores[max(0, len(state.Task.Restores)+1-maxRestoreCount):], record)
 	state.Generation, state.Stamp, state.Task.Namespace, state.FirstOmittedEpochs = control.Generation, stamp, namespace, nil
-	catalog.BindTask(state.Task, target.Name)
+	if isCopy := cmp.Or(state.Task.Name, api.DefaultTaskName) != target.Name; isCopy && replica.GetView().HasFormat6() {
+		separateCopy(state, target.Name)
+	} else {
+		catalog.BindTask(state.Task, target.Name)
+	}
 	decoded, err := store.DecodeCreation(ctx, state)
 	if err == nil {
 		err = target.CheckState(decoded)
@@ -95,6 +100,20 @@ func Restore(ctx context.Context, target Target, input io.Reader, now time.Time)
 		err = nil
 	}
 	return restored.EventCount + 1, err
+}
+
+// separateCopy makes state a new task called name, whose original can continue beside it.
+func separateCopy(state *ledgerpb.CreateTask, name string) {
+	catalog.BindTask(state.Task, name)
+	// That gives a default task the ID of its model, which an earlier default task can have had.
+	catalog.AssignRandomID(state.Task)
+	// The original can publish any model of the clients so far, so the copy needs its own clients.
+	state.Task.Publications = nil
+	for _, seed := range state.Catalog.Seeds {
+		if !seed.Spare {
+			state.Task.Publications = append(state.Task.Publications, &ledgerpb.Publication{Group: seed.Id, Version: state.Catalog.Version})
+		}
+	}
 }
 
 // loadBackup stores the chunks of input, and returns its state once the whole backup is valid. It calls visitEntries concurrently.

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,32 +14,70 @@ import (
 	"github.com/acfl/acfl/internal/tools/localcluster/clustertest"
 )
 
-func TestAllDirectoriesTogetherKeepTheirModelsApart(t *testing.T) {
-	const roundClientCount = 5
+// A group releases the updates of roundClientCount clients, and is published after twice as many.
+const roundClientCount = 5
+
+// trainedTask is a task with one group, on a real node.
+type trainedTask struct {
+	t           *testing.T
+	options     client.Options
+	admin       *client.Admin
+	clientCount int
+}
+
+func startTrainedTask(t *testing.T) *trainedTask {
 	nodes := clustertest.Start(t, localcluster.Options{NodeCount: 1, Configure: func(c *config.Config) {
 		c.Grouping.InitialSeeds, c.Grouping.SpareSeeds, c.Grouping.MinPublicationClients = 1, 0, 2*roundClientCount
 	}})
-	ctx, options := t.Context(), client.Options{Endpoints: nodes.GetEndpoints(), Encoding: api.EncodingF32}
+	task := openTrainedTask(t, client.Options{Endpoints: nodes.GetEndpoints(), Encoding: api.EncodingF32})
+	require.Value(task.admin.CreateTask(t.Context(), require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0, 0}}}))))
+	return task
+}
+
+func openTrainedTask(t *testing.T, options client.Options) *trainedTask {
 	admin := require.Value(client.NewAdmin(options, ""))
-	defer admin.Close()
-	require.Value(admin.CreateTask(ctx, require.Value(client.EncodeTask(client.TaskSpec{Parameters: client.Parameters{"w": {0, 0}}}))))
-	cluster := require.Value(client.Connect(ctx, options))
+	t.Cleanup(admin.Close)
+	return &trainedTask{t: t, options: options, admin: admin}
+}
+
+func (task *trainedTask) runRounds(roundCount int) {
+	ctx := task.t.Context()
+	cluster := require.Value(client.Connect(ctx, task.options))
 	defer cluster.Close()
 	signature := require.Value(cluster.ComputeSignature(client.Parameters{"w": {-1, 0}}))
-	clientCount := 0
-	runRounds := func(roundCount int) {
-		for range roundCount * roundClientCount {
-			device := require.Value(cluster.NewClient(fmt.Sprint("device-", clientCount), client.ClientOptions{}))
-			update := client.Update{Delta: client.Parameters{"w": {1, 0}}, Signature: signature, ExampleCount: 1}
-			require.Value(device.Upload(ctx, require.Value(device.CheckIn(ctx, signature)), update))
-			if clientCount++; clientCount%roundClientCount == 0 {
-				require.Value(admin.Flush(ctx, api.FlushRequest{}))
-			}
+	for range roundCount * roundClientCount {
+		device := require.Value(cluster.NewClient(fmt.Sprint(task.options.Task, "device-", task.clientCount), client.ClientOptions{}))
+		update := client.Update{Delta: client.Parameters{"w": {1, 0}}, Signature: signature, ExampleCount: 1}
+		require.Value(device.Upload(ctx, require.Value(device.CheckIn(ctx, signature)), update))
+		if task.clientCount++; task.clientCount%roundClientCount == 0 {
+			require.Value(task.admin.Flush(ctx, api.FlushRequest{}))
 		}
 	}
-	publishEntries := func(directory string) []string {
-		return listEntries(require.Value(runPublisher(admin, directory, 0, true)))
-	}
+}
+
+func (task *trainedTask) publishEntries(directory string) []string {
+	return listEntries(require.Value(runPublisher(task.admin, directory, 0, true)))
+}
+
+func TestCopyOfATaskPublishesOnlyTheModelsOfItsOwnClients(t *testing.T) {
+	original := startTrainedTask(t)
+	original.runRounds(2)
+	var backup bytes.Buffer
+	require.NoError(t, original.admin.Backup(t.Context(), &backup))
+	options, directory := original.options, t.TempDir()
+	options.Task = "trial"
+	trial := openTrainedTask(t, options)
+	require.Value(trial.admin.Restore(t.Context(), &backup))
+	require.True(t, len(original.publishEntries(t.TempDir())) == 1, "the original task has no public model")
+	trial.runRounds(1)
+	require.True(t, len(trial.publishEntries(directory)) == 0, "the copy has published a model of %d further clients", roundClientCount)
+	trial.runRounds(1)
+	require.True(t, len(trial.publishEntries(directory)) == 1, "the copy withholds a model of %d further clients", 2*roundClientCount)
+}
+
+func TestAllDirectoriesTogetherKeepTheirModelsApart(t *testing.T) {
+	task := startTrainedTask(t)
+	ctx, admin, runRounds, publishEntries := t.Context(), task.admin, task.runRounds, task.publishEntries
 	first, second := t.TempDir(), t.TempDir()
 	runRounds(2)
 	public := publishEntries(first)
