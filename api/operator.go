@@ -10,7 +10,7 @@ type GroupList struct {
 	Version        uint64  `json:"version"`
 	Groups         []Group `json:"groups"`
 	SpareSeedCount int     `json:"spare_seed_count"`
-	// Withdrawals are those of the latest rollbacks.
+	// Withdrawals are those of the rollbacks.
 	Withdrawals []Withdrawal `json:"withdrawals,omitempty"`
 	// ReplacedVersion is the version at which a backup last replaced the live task, which withdrew every earlier entry, or 0.
 	ReplacedVersion uint64 `json:"replaced_version,omitempty"`

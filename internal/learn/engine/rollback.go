@@ -11,8 +11,8 @@ import (
 	"github.com/acfl/acfl/internal/learn/registry"
 )
 
-// maxWithdrawalCount bounds the rollbacks, and the folded children, that one group remembers.
-const maxWithdrawalCount = 64
+// maxFoldedChildCount bounds the folded children that one group remembers.
+const maxFoldedChildCount = 64
 
 // rollBackGroup points the group id to the entry of its checkpoint of version, and withdraws the entries that it has published since.
 // Each group that was folded into it since then, and that no split has returned, returns with its own entry, under a new ID.
@@ -192,9 +192,10 @@ func (g *Group) listFoldedChildren(id uint64) []*check.FoldedChild {
 func (g *Group) addFoldedChildren(children ...*check.FoldedChild) {
 	all := slices.Concat(g.Check.FoldedChildren, children)
 	slices.SortStableFunc(all, func(left, right *check.FoldedChild) int { return cmp.Compare(left.EntryVersion, right.EntryVersion) })
-	g.Check.FoldedChildren = all[max(0, len(all)-maxWithdrawalCount):]
+	g.Check.FoldedChildren = all[max(0, len(all)-maxFoldedChildCount):]
 }
 
+// addWithdrawals drops none, since a device can return after any time. Only an operator's rollback creates one.
 func (g *Group) addWithdrawals(withdrawals ...registry.Withdrawal) {
 	all := slices.Clone(g.Withdrawals)
 	for _, withdrawal := range withdrawals {
@@ -203,7 +204,7 @@ func (g *Group) addWithdrawals(withdrawals ...registry.Withdrawal) {
 		}
 	}
 	slices.SortStableFunc(all, func(left, right registry.Withdrawal) int { return left.Last.Compare(right.Last) })
-	g.Withdrawals = all[max(0, len(all)-maxWithdrawalCount):]
+	g.Withdrawals = all
 }
 
 // checkRestoredHead returns an error if the head of the group id is unreadable, since check-ins would then fail.

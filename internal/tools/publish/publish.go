@@ -173,7 +173,7 @@ func (s *pass) beginManifest(ctx context.Context) (err error) {
 	for id, version := range list.PublishedVersions {
 		s.next.LatestVersions[id] = max(s.next.LatestVersions[id], version)
 	}
-	// The cluster forgets old rollbacks, and in a restore those since the backup.
+	// A restore forgets the rollbacks since the backup, and release 0.4.0 old ones.
 	for _, withdrawal := range list.Withdrawals {
 		if !slices.Contains(s.next.Withdrawals, withdrawal) {
 			s.next.Withdrawals = append(s.next.Withdrawals, withdrawal)
