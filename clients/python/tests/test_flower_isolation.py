@@ -1,6 +1,7 @@
 """A round trains a factory's first client once, and restores nothing of any client."""
 
 import copy
+import threading
 
 import numpy as np
 import pytest
@@ -116,10 +117,31 @@ class ShufflingClient(EvaluatingClient):
         return super().fit(arrays, config)
 
 
+class UnpicklableClient(EvaluatingClient):
+    def __init__(self):
+        super().__init__()
+        self.locks = threading.Lock(), threading.RLock()
+        self.scripted = torch.jit.trace(torch.nn.Linear(1, 1), torch.ones(1))
+        self.normalized = torch.nn.utils.parametrizations.weight_norm(torch.nn.Linear(1, 1))
+        self.strided = torch.ones(1, 2)[:, 0]
+
+
+class AccumulatingClient(EvaluatingClient):
+    """Each fit starts from the gradient that the previous one has left."""
+
+    def create_optimizer(self):
+        optimizer = super().create_optimizer()
+        optimizer.zero_grad = lambda: None
+        return optimizer
+
+
 @pytest.mark.parametrize("adds_noise", [True, False])
-def test_one_client_without_state_uploads_what_a_factory_does(cluster, proxy, adds_noise):
-    cluster.create_task(encode_task(ShufflingClient().initial_arrays))
-    for name, source in {"object": ShufflingClient(), "factory": ShufflingClient}.items():
+@pytest.mark.parametrize("client_type", [ShufflingClient, UnpicklableClient, AccumulatingClient])
+def test_one_client_without_state_uploads_what_a_factory_does(
+    cluster, proxy, client_type, adds_noise
+):
+    cluster.create_task(encode_task(client_type().initial_arrays))
+    for name, source in {"object": client_type(), "factory": client_type}.items():
         client = acfl.Client(acfl.Cluster(proxy.url), name, None, upload_encoding="f32")
         learner = FlowerLearner(source, adds_noise=adds_noise)
         assert acfl.fine_tune(learner, client.get_reference().parameters).pass_count > 0

@@ -163,7 +163,8 @@ func (s *pass) beginManifest(ctx context.Context) (err error) {
 		FormatVersion: api.ManifestFormatVersion, TaskID: s.task.TaskID, Sequence: s.previous.Sequence, Tensors: s.task.Tensors,
 		Initial: s.previous.Initial, Frozen: s.previous.Frozen, Groups: append([]api.PublishedGroup{}, s.previous.Groups...),
 		Locales: s.previous.Locales, UnpublishedLocales: s.previous.UnpublishedLocales,
-		NeedsLocalStatistics: s.task.NeedsLocalStatistics,
+		// A node of release 0.4.0 omits the field.
+		NeedsLocalStatistics: s.task.NeedsLocalStatistics || s.previous.NeedsLocalStatistics,
 		Withdrawals:          append([]api.Withdrawal{}, s.previous.Withdrawals...),
 		LatestVersions:       map[uint64]uint64{}, ReplacedVersion: max(s.previous.ReplacedVersion, list.ReplacedVersion),
 	}

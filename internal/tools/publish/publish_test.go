@@ -513,6 +513,14 @@ func TestSecondDirectoryGetsNoModelOfFewFurtherClients(t *testing.T) {
 	require.True(t, len(second.Groups) == 0, "the second directory has a model whose clients overlap the first one's")
 }
 
+func TestNodeOfThePreviousReleaseDoesNotClearNeedsLocalStatistics(t *testing.T) {
+	source, directory := newFakeSource(), t.TempDir()
+	for _, isReported := range []bool{true, false} {
+		source.task.NeedsLocalStatistics = isReported
+		require.True(t, require.Value(runPublisher(source, directory, 0, true)).NeedsLocalStatistics, "the manifest lacks the field")
+	}
+}
+
 func TestLocalesIgnoreClientsWithoutHint(t *testing.T) {
 	shares := []api.LocaleShare{{Locale: "de", Share: 1}}
 	live := []api.Group{

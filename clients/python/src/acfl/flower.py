@@ -15,7 +15,7 @@ import numpy as np
 
 import acfl
 from acfl._black_box import BlackBoxLearner
-from acfl._object_state import compute_state_digest
+from acfl._object_state import inspect_state, preserve_gradients
 from acfl._parameters import mark_read_only
 from acfl._safetensors import Array
 
@@ -174,20 +174,21 @@ class FlowerLearner(_FlowerAdapter):
         elif _get_owner(client := self._create_client()) is not _get_owner(self.client):
             yield _adapt_client(client)
         else:
-            digest = self._compute_state_digest(parameters, config)
-            yield self._numpy_client
-            if self._compute_state_digest(parameters, config) != digest:
+            digest, tensors = self._inspect_state(parameters, config)
+            with preserve_gradients(tensors):
+                yield self._numpy_client
+            if self._inspect_state(parameters, config)[0] != digest:
                 raise TypeError(
-                    "fit changes numpy_client beyond its model, so the extra trainings of a round "
-                    f"would advance that state, such as an optimizer; {_FACTORY_ADVICE}"
+                    "fit or evaluate changes numpy_client beyond its model, so a round's extra "
+                    f"trainings could advance that state, such as an optimizer; {_FACTORY_ADVICE}"
                 )
 
-    def _compute_state_digest(self, parameters: acfl.Parameters, config: Any) -> bytes:
+    def _inspect_state(self, parameters: acfl.Parameters, config: Any) -> tuple[bytes, list[Any]]:
         """Load parameters first, so that the client's model does not count."""
         if self.evaluate(parameters, config) is None:
             self._set_parameters(parameters)
         try:
-            return compute_state_digest(_get_owner(self.client))
+            return inspect_state(_get_owner(self.client))
         except Exception as error:
             raise TypeError(
                 f"cannot check that fit leaves numpy_client unchanged: {error}; {_FACTORY_ADVICE}"
