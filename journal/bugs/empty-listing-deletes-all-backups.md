@@ -10,3 +10,6 @@
 Independently of the store, objects are deleted only if their listing of runs has the last backup of the preceding listing, or a later one.
 
 **Tests.** `TestReplyThatIsNoListingFails` and `TestEmptyListingOfRunsDeletesNoObject`.
+
+**A truncated manifest.** The same tester cut one download of a manifest (`cut_manifest_deletes_backup_of_earlier_task.py`). A damaged manifest has no known series, so `--keep` deleted the intact backup of an earlier task.
+A manifest now counts as damaged only after two downloads (`TestTruncatedDownloadOfAManifestDeletesNoBackupOfAnotherSeries`). Never deleting one would stop all pruning after a single flipped bit, since its pins are unknown.

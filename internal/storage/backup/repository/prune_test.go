@@ -108,3 +108,27 @@ func TestEmptyListingOfRunsDeletesNoObject(t *testing.T) {
 		}
 	}
 }
+
+// truncatingStore cuts the first download of truncatedKey, as a reply without a length can end early.
+type truncatingStore struct {
+	memoryStore
+	truncatedKey *string
+}
+
+func (s truncatingStore) Get(ctx context.Context, key string) ([]byte, error) {
+	data, err := s.memoryStore.Get(ctx, key)
+	if key == *s.truncatedKey {
+		data, *s.truncatedKey = data[:len(data)/2], ""
+	}
+	return data, err
+}
+
+func TestTruncatedDownloadOfAManifestDeletesNoBackupOfAnotherSeries(t *testing.T) {
+	store, earlier := newMemoryStore(), newLargeTask(0)
+	earlier.series = Series{TaskID: "earlier"}
+	r := store.getRepository()
+	id := require.Value(r.WriteBackup(t.Context(), earlier.writeBackup, 1)).ID
+	require.Value(r.WriteBackup(t.Context(), newLargeTask(1).writeBackup, 1))
+	require.Value(Repository{truncatingStore{store, new(r.getRunKey(id + manifestSuffix))}, r.Task}.Prune(t.Context(), []Series{{}}, 1))
+	require.NoError(t, checkBackup(r, id, earlier))
+}

@@ -200,6 +200,10 @@ func (r Repository) writeManifest(ctx context.Context, name string, m manifest) 
 
 func (r Repository) readManifest(ctx context.Context, name string) (m manifest, _ error) {
 	err := readDocument(ctx, r.Store, r.getRunKey(name), &m, &m.FormatVersion)
+	// Prune deletes the run of a damaged manifest, whatever its series, so one truncated reply must not count.
+	if errors.Is(err, ErrDamaged) {
+		err = readDocument(ctx, r.Store, r.getRunKey(name), &m, &m.FormatVersion)
+	}
 	return m, err
 }
 
