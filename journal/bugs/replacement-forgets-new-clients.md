@@ -20,10 +20,30 @@ So `uncounted_ranges` are separate, and exist only for a backup of the task's ow
 
 **Cost.** Up to 8 bytes in each client record, in its backups and in an `Accept` of a returning client.
 
-**Left.** A client whose first update preceded the upgrade has no such index.
-
-**Open.** A client that only the backup has counts twice until that fades: `replace_counts_clients_twice.py --later`, and the expected failure `TestClientThatOnlyTheBackupHasIsNotCountedAgain`. It preceded this fix.
-With such a backup, a client that only the live task has is not counted, as the independent tester `upgrades` (a model) showed with `replace_omits_live_only_clients.py`. Telling the two apart needs the backup's set of clients.
-The former's merged record has a sequence number and no index, but so has one that an early release erased. A backup of another task ID adds no record at all, and its groups have other IDs.
-
 **Test.** `TestClientIsNewOnceAfterAReplacementHasRemovedAllItsUpdates`, in both formats.
+
+## A backup of another past
+
+Such a backup counted a client twice if only it had the client (`replace_counts_clients_twice.py --later`), and not at all if only the live task had.
+The independent tester `upgrades` (a model) showed the latter with `replace_omits_live_only_clients.py`: sizes of 60 and 120 became 123 and 57. The second fix above had caused that.
+
+**Invariant.** After such a backup every client's next update counts as its first, and takes the place of one of the backup's clients while its group has one left (`restored_client_count`).
+A size is then the larger of the backup's and of the clients that have reported since, and exact once all have. Such an update is no further migration either.
+
+| Rejected | Objection |
+|---|---|
+| Comparing the two sets of clients | The command would carry millions of keys, and a backup of another task ID adds no record |
+| Starting the sizes from 0 | The most frequent community would have the default model for hours |
+| Reusing `inherited_client_count` | New clients would use up what a later split anticipates |
+
+**Left.** A backup without sizes, which is any of 0.4.0, still starts from an estimate.
+
+**Test.** `TestBackupOfAnotherPastLetsEachClientCountOnce` failed in all three cases before the fix.
+
+## `removed_update_count`
+
+The independent tester `console` (a model) got 38 for 56 after a deletion, the restore of an earlier backup, and a replacement with a later one. 0.4.0 has that too.
+The count compared indexes, but a restore continues the backup's indexes as the original task has also done. Whether a backup was of the task's own past was guessed from the sequence numbers.
+
+Each restore now records its accepted count, so a branch and an index identify an update (`backup/history.go`). The task also keeps the ranges that a replacement has brought from other branches.
+`TestReplacementCountsTheRemovedUpdatesOfAnyHistory` compares random histories with a model of them; 3 of its 4 failed before the fix.

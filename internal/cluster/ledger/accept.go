@@ -151,6 +151,7 @@ func (l *Ledger) addUpdate(store kv.Store, previous *ledgerpb.Client, accept *le
 	firstIndexes := previous.FirstIndexes
 	if isFirst {
 		if update.FormerGroup = previous.FormerGroup; l.view.HasFormat6() {
+			firstIndexes = listFirstIndexes(previous)
 			firstIndexes = append(slices.Clip(firstIndexes[max(0, len(firstIndexes)+1-maxFirstIndexCount):]), l.view.Counters.Accepted)
 		}
 	}

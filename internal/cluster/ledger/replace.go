@@ -102,7 +102,7 @@ func (l *Ledger) replaceTask(store kv.Store, replace *ledgerpb.ReplaceTask) erro
 		RemovedUpdateCount uint64            `json:"removed_update_count"`
 	}{
 		replace.BackupVersion, replace.FirstOmittedEpochs, previous.Catalog.Version,
-		previous.countRemovedUpdates(catalog, ranges) + replace.DroppedUpdateCount,
+		previous.countRemovedUpdates(catalog, ranges, replace.RemovedForeignCount) + replace.DroppedUpdateCount,
 	})
 	l.dropUnpublishedRecords(store)
 	l.updateControl(store, func(control *ledgerpb.Control) {
@@ -111,6 +111,7 @@ func (l *Ledger) replaceTask(store kv.Store, replace *ledgerpb.ReplaceTask) erro
 		control.Task.ReplacedVersion, control.Task.RemovedRanges = catalog.Version, ranges
 		if previous.HasFormat6() {
 			control.Task.ContinuedSeries, control.Task.UncountedRanges = replace.ContinuedSeries, replace.UncountedRanges
+			control.Task.ForeignRanges = replace.ForeignRanges
 			for _, uncounted := range control.Task.UncountedRanges {
 				uncounted.Last = min(uncounted.Last, acceptedCount)
 			}
@@ -148,20 +149,29 @@ func (l *Ledger) dropUnpublishedRecords(store kv.Store) {
 	l.view.SealedUpdates, l.view.UnsealedBatches, l.view.SealedReports, l.sealedKeys, l.openKeys = nil, nil, nil, nil, nil
 }
 
+// listFirstIndexes returns Client.FirstIndexes of a client with an update. Index 1 stands for one from before format 6.
+func listFirstIndexes(client *ledgerpb.Client) []uint64 {
+	if len(client.FirstIndexes) == 0 && client.Index != 0 {
+		return []uint64{1}
+	}
+	return client.FirstIndexes
+}
+
 // isClientUncounted reports whether replacements have removed every update that has added client to the groups' counts.
-// A later replacement can bring an earlier one of those back. In format 5 no client has any.
+// A later replacement can bring an earlier one of those back. Format 5 has no such range.
 func (v *View) isClientUncounted(client *ledgerpb.Client) bool {
-	for _, index := range client.FirstIndexes {
+	for _, index := range listFirstIndexes(client) {
 		hasIndex := func(removed *ledgerpb.IndexRange) bool { return removed.After < index && index <= removed.Last }
 		if !slices.ContainsFunc(v.Control.Task.UncountedRanges, hasIndex) {
 			return false
 		}
 	}
-	return len(client.FirstIndexes) > 0
+	return true
 }
 
 // countRemovedUpdates returns the number of updates that v has and catalog lacks. ranges are the next Task.RemovedRanges.
-func (v *View) countRemovedUpdates(catalog *ledgerpb.Catalog, ranges []*ledgerpb.IndexRange) (count uint64) {
+func (v *View) countRemovedUpdates(catalog *ledgerpb.Catalog, ranges []*ledgerpb.IndexRange, foreignCount uint64) uint64 {
+	count := foreignCount
 	for _, added := range ranges {
 		count += added.Last - added.After
 		for _, earlier := range v.Control.Task.RemovedRanges {
@@ -175,7 +185,7 @@ func (v *View) countRemovedUpdates(catalog *ledgerpb.Catalog, ranges []*ledgerpb
 		}
 		return count
 	}
-	// The updates that a backup of another history has brought have no index here.
+	// The updates that a backup of another task has brought are in no range.
 	presentCount := countApplied(v.Catalog) + v.CountUnpublishedUpdates()
 	return max(min(count, presentCount), presentCount-min(presentCount, countApplied(catalog)))
 }

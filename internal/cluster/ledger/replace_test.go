@@ -6,7 +6,6 @@ import (
 
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 const replacementID, replacedVersion = 7, 1000
@@ -95,16 +94,12 @@ func TestClientIsNewOnceAfterAReplacementHasRemovedAllItsUpdates(t *testing.T) {
 	}
 }
 
-func TestClientThatOnlyTheBackupHasIsNotCountedAgain(t *testing.T) {
-	h := newHarness(t)
-	h.beginReplacement()
-	replacement, key := h.buildReplacement(), h.buildAccept("restored", 1, "body", 1).Update.Client
-	replacement.GetReplaceTask().Clients = []*ledgerpb.ClientEntry{{Key: key, Client: &ledgerpb.Client{Sequence: 1, Index: 1, Group: 1}}}
-	h.expectApplied(replacement)
-	h.expectDecision(h.buildAccept("restored", 2, "body", 1), Accepted)
-	var last *ledgerpb.Update
-	require.NoError(t, ScanUnpublishedUpdates(h.store, func(_ uint64, update *ledgerpb.Update) { last = update }))
-	require.True(xfail.Mark(t), last.GetGapSeconds() != math.MaxUint32, "the update %v counts as its client's first", last)
+func TestClientFromBeforeFormat6IsNewOnlyIfTheGroupsCountNoUpdate(t *testing.T) {
+	for uncountedAfter, isNew := range map[uint64]bool{0: true, 1: false} {
+		view := &View{Control: &ledgerpb.Control{Task: &ledgerpb.Task{UncountedRanges: []*ledgerpb.IndexRange{{After: uncountedAfter, Last: 9}}}}}
+		require.True(t, view.isClientUncounted(&ledgerpb.Client{Index: 5}) == isNew,
+			"with the updates after %d uncounted, the client is expected to be new: %t", uncountedAfter, isNew)
+	}
 }
 
 func TestReplacementIsRejectedUnlessItAccountsForEveryErasure(t *testing.T) {

@@ -79,6 +79,19 @@ func (s *State) Renumber(newIDs map[uint64]uint64, version uint64, taskTime floa
 	return &next, nil
 }
 
+// RestartClientCounts prepares the groups for a ledger in which every client's next update counts as its first.
+// It changes nothing and returns false if a group has no count yet, since its estimate will be that of the ledger's clients.
+func (e *Editor) RestartClientCounts() bool {
+	groups := e.state.Pool.ListGroups()
+	if slices.ContainsFunc(groups, func(group *grouping.Seed) bool { return group.GetState().ClientCount == nil }) {
+		return false
+	}
+	for _, group := range groups {
+		e.replacePool(e.state.Pool.RestartClientCount(group))
+	}
+	return true
+}
+
 // renumberEntries points each element of entries to a copy with its new ID.
 func renumberEntries(entries []**registry.Entry, newIDs map[uint64]uint64, version uint64) {
 	slices.SortFunc(entries, func(left, right **registry.Entry) int { return (*left).ID.Compare((*right).ID) })

@@ -201,10 +201,11 @@ func (p *Pool) foldGroup(group *Seed, intent Intent, change Change) (*Pool, Chan
 	}
 	// The next update of each of these clients names the successor as its previous group.
 	if to.DepartedClientCount += from.DepartedClientCount; intent.HasDepartedClients {
-		to.DepartedClientCount += from.getSize()
+		to.DepartedClientCount += max(from.getSize()-from.RestoredClientCount, 0)
 	} else {
 		to.addClients(from.getSize())
 		to.InheritedClientCount += from.InheritedClientCount
+		to.RestoredClientCount += from.RestoredClientCount
 	}
 	to.Revision++
 	to.addTransition(from.Transition)

@@ -72,10 +72,12 @@ func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 		if step.Group = update.Group; update.IsProtected {
 			continue
 		}
-		plan.recordMigration(update)
 		if group := plan.seeds[update.Group]; group != nil {
 			group.served = append(group.served, index)
-			plan.countClient(update, group.next.state)
+			if !group.next.state.claimRestoredClient(update) {
+				plan.recordMigration(update)
+				plan.countClient(update, group.next.state)
+			}
 		}
 		if winner := plan.seeds[update.Winner]; winner != nil {
 			step.Winner, winner.won = update.Winner, append(winner.won, index)

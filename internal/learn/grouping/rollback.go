@@ -97,8 +97,8 @@ func (p *Pool) RestoreGroup(seed, successor *Seed, id uint64) *Pool {
 func (p *Pool) returnClients(live, saved, folded *SeedState) {
 	if !folded.Fold.GetHasDepartedClients() {
 		live.Support *= saved.Support / max(saved.Support+folded.Support, minDivisor)
+		folded.anticipateClients(live)
 		live.scaleClientCount(saved.getSize() / max(saved.getSize()+folded.getSize(), minDivisor))
-		folded.InheritedClientCount = folded.getSize()
 		return
 	}
 	// The clients that have returned since are the successor's own, until their next update.

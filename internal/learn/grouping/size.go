@@ -9,6 +9,9 @@ import (
 // A group's size counts each client once, in the group of its last update. That count of 1 fades with the half-life
 // retire_after_s, and the client's next update replaces what is left of it. So no rate of updates, pacing or
 // idle client elsewhere changes a size, as they do the support.
+//
+// The ledger does not know which clients a backup of another past has counted. After that replaces the groups, each client's next
+// update counts as its first, and takes the place of a restored client while the group has one. So none is omitted or counted twice.
 
 // ComputeGap returns the seconds of task time between a client's last update and its next one, and the maximum for its first.
 // It uses integers only, because the ledger calls it.
@@ -72,9 +75,32 @@ func (s *SeedState) addClients(count float64) {
 }
 
 func (s *SeedState) scaleClientCount(factor float64) {
+	s.RestoredClientCount *= factor
 	if s.InheritedClientCount *= factor; s.ClientCount != nil {
 		*s.ClientCount *= factor
 	}
+}
+
+// RestartClientCount returns the pool in which all clients that group has counted are restored ones.
+func (p *Pool) RestartClientCount(group *Seed) *Pool {
+	return p.EditSeed(group.ID, func(state *SeedState) {
+		// The former clients that have yet to migrate stay anticipated.
+		if !p.AwaitsFormerClients(group) {
+			state.InheritedClientCount = 0
+		}
+		state.RestoredClientCount, state.DepartedClientCount = max(state.getSize()-state.InheritedClientCount, 0), 0
+	})
+}
+
+// claimRestoredClient reports whether update counts as its client's first, and takes the place of a restored client of the group.
+func (s *SeedState) claimRestoredClient(update *Update) bool {
+	if s.RestoredClientCount == 0 || update.GapSeconds == nil || *update.GapSeconds != math.MaxUint32 {
+		return false
+	}
+	claimedCount := min(s.RestoredClientCount, 1)
+	s.RestoredClientCount -= claimedCount
+	s.addClients(1 - claimedCount)
+	return true
 }
 
 // countClient moves the client of update to group, at the time of the previous epoch.
@@ -108,8 +134,14 @@ func (p *Plan) countClient(update *Update, group *SeedState) {
 // inheritClients gives the child of a split its share of the clients of parent.
 func (s *SeedState) inheritClients(parent *SeedState, share float64) {
 	if parent.ClientCount != nil {
-		s.InheritedClientCount = share * parent.getSize()
-		s.ClientCount = new(s.InheritedClientCount)
+		s.ClientCount = new(share * parent.getSize())
+		s.anticipateClients(parent)
 		parent.scaleClientCount(1 - share)
 	}
+}
+
+// anticipateClients states that all clients of the group have yet to arrive from source, of whose clients they are a sample.
+func (s *SeedState) anticipateClients(source *SeedState) {
+	s.RestoredClientCount = s.getSize() * min(source.RestoredClientCount/max(source.getSize(), minDivisor), 1)
+	s.InheritedClientCount = s.getSize() - s.RestoredClientCount
 }

@@ -2,6 +2,7 @@ package grouping
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -57,4 +58,30 @@ func TestStoredGroupWithoutACountBeginsWithItsShareOfTheSupport(t *testing.T) {
 	checkClose(t, "the size without gaps", pool.BeginClientCounts([]Update{{}}, 100, getSupportFactor).GetSeed(1).GetSize(), 3)
 	pool = pool.BeginClientCounts([]Update{{GapSeconds: new(uint32)}}, 100, getSupportFactor)
 	checkClose(t, "the size with gaps", pool.GetSeed(1).GetSize(), 60)
+}
+
+func TestRestoredClientsCountOnceThroughASplitAMergeAndItsUndoing(t *testing.T) {
+	pool := newTestPool([]float32{1, 0}, []float32{0, 1})
+	for _, group := range pool.ListGroups() {
+		group.state.ClientCount = new(8.0)
+		pool = pool.RestartClientCount(group)
+	}
+	sendFirstUpdates := func(group uint64, count int) {
+		update := Update{Outcome: Outcome{Group: group}, Balance: BalanceOne, GapSeconds: new(ComputeGap(0, 0, true))}
+		plan, seeds := pool.PlanEpoch(slices.Repeat([]Update{update}, count), 0), []*Seed{}
+		for _, seed := range pool.ListSeeds() {
+			seeds = append(seeds, plan.AdvanceSeed(seed.ID, nil))
+		}
+		pool = NewPool(pool.config, seeds)
+	}
+	successor, folded := pool.GetSeed(1).Clone(), pool.GetSeed(2).Clone()
+	pool, _, _ = pool.ApplyIntent(Intent{Type: api.EventMerge, Group: 2, Successor: 1}, 3, 0)
+	pool = pool.RestoreGroup(folded, successor, 3)
+	child := &SeedState{}
+	child.inheritClients(pool.GetSeed(3).state, 0.25)
+	sendFirstUpdates(1, 10)
+	sendFirstUpdates(3, 6)
+	if sizes := []float64{pool.GetSeed(1).GetSize(), pool.GetSeed(3).GetSize(), child.RestoredClientCount}; !slices.Equal(sizes, []float64{10, 6, 2}) {
+		t.Errorf("the two sizes and the child's restored clients are %v, expected 10, 6 and 2", sizes)
+	}
 }

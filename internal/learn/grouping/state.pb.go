@@ -52,6 +52,8 @@ type SeedState struct {
 	InheritedClientCount float64 `protobuf:"fixed64,221,opt,name=inherited_client_count,json=inheritedClientCount,proto3" json:"inherited_client_count,omitempty"`
 	// The absent clients of groups that were retired into this one. They name it as their previous group, and are not in client_count.
 	DepartedClientCount float64 `protobuf:"fixed64,222,opt,name=departed_client_count,json=departedClientCount,proto3" json:"departed_client_count,omitempty"`
+	// Another part of client_count: it stands for the clients of a backup of another past, until they send an update. See size.go.
+	RestoredClientCount float64 `protobuf:"fixed64,140,opt,name=restored_client_count,json=restoredClientCount,proto3" json:"restored_client_count,omitempty"`
 	// Set only in the copy of a folded seed that a checkpoint holds.
 	Fold *FoldRecord `protobuf:"bytes,224,opt,name=fold,proto3" json:"fold,omitempty"`
 	// The time of the last update.
@@ -237,6 +239,13 @@ func (x *SeedState) GetInheritedClientCount() float64 {
 func (x *SeedState) GetDepartedClientCount() float64 {
 	if x != nil {
 		return x.DepartedClientCount
+	}
+	return 0
+}
+
+func (x *SeedState) GetRestoredClientCount() float64 {
+	if x != nil {
+		return x.RestoredClientCount
 	}
 	return 0
 }
@@ -1381,7 +1390,7 @@ var File_internal_learn_grouping_state_proto protoreflect.FileDescriptor
 
 const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\x8e\x0f\n" +
+	"#internal/learn/grouping/state.proto\x12\racfl.grouping\x1a%internal/learn/aggregator/state.proto\x1a$internal/learn/optimizer/state.proto\"\xc3\x0f\n" +
 	"\tSeedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05spare\x18\x02 \x01(\bR\x05spare\x12\x16\n" +
@@ -1402,7 +1411,8 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\bfaded_at\x18\x12 \x01(\x01R\afadedAt\x12'\n" +
 	"\fclient_count\x18\xdc\x01 \x01(\x01H\x00R\vclientCount\x88\x01\x01\x125\n" +
 	"\x16inherited_client_count\x18\xdd\x01 \x01(\x01R\x14inheritedClientCount\x123\n" +
-	"\x15departed_client_count\x18\xde\x01 \x01(\x01R\x13departedClientCount\x12.\n" +
+	"\x15departed_client_count\x18\xde\x01 \x01(\x01R\x13departedClientCount\x123\n" +
+	"\x15restored_client_count\x18\x8c\x01 \x01(\x01R\x13restoredClientCount\x12.\n" +
 	"\x04fold\x18\xe0\x01 \x01(\v2\x19.acfl.grouping.FoldRecordR\x04fold\x12\x1b\n" +
 	"\tactive_at\x18\f \x01(\x01R\bactiveAt\x12\x1f\n" +
 	"\vlongest_gap\x18\r \x01(\x01R\n" +

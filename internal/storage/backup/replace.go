@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -68,6 +67,7 @@ func Replace(ctx context.Context, target Target, input io.Reader, getTime func()
 		return 0, err
 	}
 	r.state = r.decoded.State
+	r.compareHistories(command, control.Task)
 	if err := r.repeatErasures(ctx); err != nil {
 		return 0, err
 	}
@@ -150,14 +150,7 @@ func (r *replacement) startCommand(control *ledgerpb.Control, now time.Time) (_ 
 	}
 	// A client numbers its updates separately for each task ID.
 	if command.Clients = r.mergedBlocks; backup.Task.Id == control.Task.Id {
-		if command.Clients = r.mergedClients; !r.isAhead {
-			command.AcceptedUpdateCount, command.RemovedRanges = backup.Counters.GetAcceptedUpdateCount(), backup.Task.RemovedRanges
-			// The groups of any other backup can have counted any client.
-			if r.Ledger.GetView().HasFormat6() {
-				laterUpdates := &ledgerpb.IndexRange{After: command.AcceptedUpdateCount, Last: math.MaxUint64}
-				command.UncountedRanges = append(slices.Clip(backup.Task.UncountedRanges), laterUpdates)
-			}
-		}
+		command.Clients = r.mergedClients
 	}
 	if len(command.Clients) > maxMergedClientCount {
 		return nil, api.NewProblem(api.CodeOperationRejected,

@@ -77,6 +77,9 @@ func Restore(ctx context.Context, target Target, input io.Reader, now time.Time)
 	restored.NextSeedId = max(firstNumber, restored.NextSeedId+numbersPerSecond)
 	restored.SettingsVersion = restored.Version
 	record.Version, record.SkippedMilliseconds = restored.Version, state.Task.Windows.GetOffsetMilliseconds()-formerOffset
+	if target.DefaultLedger.GetView().HasFormat6() {
+		record.AcceptedUpdateCount = new(state.Counters.GetAcceptedUpdateCount())
+	}
 	state.Task.Restores = append(state.Task.Restores[max(0, len(state.Task.Restores)+1-maxRestoreCount):], record)
 	state.Generation, state.Stamp, state.Task.Namespace, state.FirstOmittedEpochs = control.Generation, stamp, namespace, nil
 	if isCopy := cmp.Or(state.Task.Name, api.DefaultTaskName) != target.Name; isCopy && replica.GetView().HasFormat6() {

@@ -70,7 +70,7 @@ func (x ChangeClient_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeClient_Action.Descriptor instead.
 func (ChangeClient_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // Command is the body of a Raft entry. Applying a command a second time changes nothing.
@@ -1097,7 +1097,7 @@ type ReplaceTask struct {
 	// The backup's records for which MergeClient has changed the live one.
 	Clients       []*ClientEntry `protobuf:"bytes,6,rep,name=clients,proto3" json:"clients,omitempty"`
 	BackupVersion uint64         `protobuf:"varint,7,opt,name=backup_version,json=backupVersion,proto3" json:"backup_version,omitempty"`
-	// The backup's accepted update count and Task.removed_ranges. Both are empty if it is of another history.
+	// The backup lacks the live task's updates after this count, and those in removed_ranges. Both are empty if that is unknown.
 	AcceptedUpdateCount uint64        `protobuf:"varint,8,opt,name=accepted_update_count,json=acceptedUpdateCount,proto3" json:"accepted_update_count,omitempty"`
 	RemovedRanges       []*IndexRange `protobuf:"bytes,12,rep,name=removed_ranges,json=removedRanges,proto3" json:"removed_ranges,omitempty"`
 	// The updates of the backup that cannot be restored.
@@ -1112,8 +1112,11 @@ type ReplaceTask struct {
 	ContinuedSeries []*BackupSeries `protobuf:"bytes,241,rep,name=continued_series,json=continuedSeries,proto3" json:"continued_series,omitempty"`
 	// From format 6 on, the next Task.uncounted_ranges. The ledger ends them at the last accepted update.
 	UncountedRanges []*IndexRange `protobuf:"bytes,242,rep,name=uncounted_ranges,json=uncountedRanges,proto3" json:"uncounted_ranges,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From format 6 on, the next Task.foreign_ranges, and the updates of the present ones that the backup lacks.
+	ForeignRanges       []*BranchRange `protobuf:"bytes,140,rep,name=foreign_ranges,json=foreignRanges,proto3" json:"foreign_ranges,omitempty"`
+	RemovedForeignCount uint64         `protobuf:"varint,141,opt,name=removed_foreign_count,json=removedForeignCount,proto3" json:"removed_foreign_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplaceTask) Reset() {
@@ -1251,6 +1254,20 @@ func (x *ReplaceTask) GetUncountedRanges() []*IndexRange {
 	return nil
 }
 
+func (x *ReplaceTask) GetForeignRanges() []*BranchRange {
+	if x != nil {
+		return x.ForeignRanges
+	}
+	return nil
+}
+
+func (x *ReplaceTask) GetRemovedForeignCount() uint64 {
+	if x != nil {
+		return x.RemovedForeignCount
+	}
+	return 0
+}
+
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1282,10 +1299,12 @@ type Task struct {
 	ContinuedSeries []*BackupSeries `protobuf:"bytes,241,rep,name=continued_series,json=continuedSeries,proto3" json:"continued_series,omitempty"`
 	// The last model of each group that any publisher has made public, oldest first.
 	Publications []*Publication `protobuf:"bytes,242,rep,name=publications,proto3" json:"publications,omitempty"`
-	// The updates that followed the backups of the task's own past that have replaced it. Unlike removed_ranges, they are no estimate.
+	// The updates that have not added their clients to the groups' counts, because of a replacement.
 	UncountedRanges []*IndexRange `protobuf:"bytes,243,rep,name=uncounted_ranges,json=uncountedRanges,proto3" json:"uncounted_ranges,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The updates that the last replacement has brought, and that this history never accepted.
+	ForeignRanges []*BranchRange `protobuf:"bytes,140,rep,name=foreign_ranges,json=foreignRanges,proto3" json:"foreign_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1437,6 +1456,74 @@ func (x *Task) GetUncountedRanges() []*IndexRange {
 	return nil
 }
 
+func (x *Task) GetForeignRanges() []*BranchRange {
+	if x != nil {
+		return x.ForeignRanges
+	}
+	return nil
+}
+
+// BranchRange is an IndexRange of the updates that were accepted after the Restore whose version is branch, or with 0 before any.
+type BranchRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Branch        uint64                 `protobuf:"varint,1,opt,name=branch,proto3" json:"branch,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Last          uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BranchRange) Reset() {
+	*x = BranchRange{}
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BranchRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BranchRange) ProtoMessage() {}
+
+func (x *BranchRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BranchRange.ProtoReflect.Descriptor instead.
+func (*BranchRange) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BranchRange) GetBranch() uint64 {
+	if x != nil {
+		return x.Branch
+	}
+	return 0
+}
+
+func (x *BranchRange) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *BranchRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Publication has the values of api.Head for a model of group.
 type Publication struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1450,7 +1537,7 @@ type Publication struct {
 
 func (x *Publication) Reset() {
 	*x = Publication{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1549,7 @@ func (x *Publication) String() string {
 func (*Publication) ProtoMessage() {}
 
 func (x *Publication) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1562,7 @@ func (x *Publication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publication.ProtoReflect.Descriptor instead.
 func (*Publication) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Publication) GetGroup() uint64 {
@@ -1510,7 +1597,7 @@ type BackupSeries struct {
 
 func (x *BackupSeries) Reset() {
 	*x = BackupSeries{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1609,7 @@ func (x *BackupSeries) String() string {
 func (*BackupSeries) ProtoMessage() {}
 
 func (x *BackupSeries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1622,7 @@ func (x *BackupSeries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSeries.ProtoReflect.Descriptor instead.
 func (*BackupSeries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupSeries) GetTaskId() string {
@@ -1563,7 +1650,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1662,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1675,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IndexRange) GetAfter() uint64 {
@@ -1612,13 +1699,15 @@ type Restore struct {
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// What it added to Windows.offset_milliseconds.
 	SkippedMilliseconds uint64 `protobuf:"varint,3,opt,name=skipped_milliseconds,json=skippedMilliseconds,proto3" json:"skipped_milliseconds,omitempty"`
+	// That of the backup. It is absent if the cluster had format 5.
+	AcceptedUpdateCount *uint64 `protobuf:"varint,140,opt,name=accepted_update_count,json=acceptedUpdateCount,proto3,oneof" json:"accepted_update_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1719,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1732,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Restore) GetBackupVersion() uint64 {
@@ -1667,6 +1756,13 @@ func (x *Restore) GetSkippedMilliseconds() uint64 {
 	return 0
 }
 
+func (x *Restore) GetAcceptedUpdateCount() uint64 {
+	if x != nil && x.AcceptedUpdateCount != nil {
+		return *x.AcceptedUpdateCount
+	}
+	return 0
+}
+
 // Windows is the stored form of privacy.Schedule.
 type Windows struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1683,7 +1779,7 @@ type Windows struct {
 
 func (x *Windows) Reset() {
 	*x = Windows{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1791,7 @@ func (x *Windows) String() string {
 func (*Windows) ProtoMessage() {}
 
 func (x *Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1804,7 @@ func (x *Windows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Windows.ProtoReflect.Descriptor instead.
 func (*Windows) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Windows) GetDurationMilliseconds() uint64 {
@@ -1755,7 +1851,7 @@ type AcceptBatch struct {
 
 func (x *AcceptBatch) Reset() {
 	*x = AcceptBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1863,7 @@ func (x *AcceptBatch) String() string {
 func (*AcceptBatch) ProtoMessage() {}
 
 func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1876,7 @@ func (x *AcceptBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptBatch.ProtoReflect.Descriptor instead.
 func (*AcceptBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcceptBatch) GetAccepts() []*Accept {
@@ -1813,7 +1909,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1921,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1934,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Accept) GetUpdate() *Update {
@@ -1909,7 +2005,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2017,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2030,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Observation) GetClient() *Client {
@@ -1997,7 +2093,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2105,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2118,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Update) GetClient() []byte {
@@ -2199,7 +2295,7 @@ type UpdateBatch struct {
 
 func (x *UpdateBatch) Reset() {
 	*x = UpdateBatch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2307,7 @@ func (x *UpdateBatch) String() string {
 func (*UpdateBatch) ProtoMessage() {}
 
 func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2320,7 @@ func (x *UpdateBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBatch.ProtoReflect.Descriptor instead.
 func (*UpdateBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateBatch) GetEpoch() uint64 {
@@ -2268,7 +2364,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2376,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2389,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Report) GetClient() []byte {
@@ -2387,7 +2483,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2495,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2508,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -2487,7 +2583,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2595,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2608,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Publish) GetEpoch() uint64 {
@@ -2599,7 +2695,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2707,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2720,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Tally) GetGroup() uint64 {
@@ -2673,7 +2769,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2781,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2794,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Operation) GetId() []byte {
@@ -2750,7 +2846,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2858,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2871,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Outcome) GetOperationId() []byte {
@@ -2819,7 +2915,7 @@ type ChangeClient struct {
 
 func (x *ChangeClient) Reset() {
 	*x = ChangeClient{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2927,7 @@ func (x *ChangeClient) String() string {
 func (*ChangeClient) ProtoMessage() {}
 
 func (x *ChangeClient) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2940,7 @@ func (x *ChangeClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClient.ProtoReflect.Descriptor instead.
 func (*ChangeClient) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeClient) GetOperationId() []byte {
@@ -2888,7 +2984,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2996,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3009,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Import) GetNamespace() uint32 {
@@ -2969,7 +3065,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +3077,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +3090,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Retention) GetId() uint32 {
@@ -3080,7 +3176,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3188,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3201,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SealRequest) GetEpoch() uint64 {
@@ -3140,7 +3236,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3248,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3261,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Advance) GetId() []byte {
@@ -3192,7 +3288,7 @@ type RestartEpoch struct {
 
 func (x *RestartEpoch) Reset() {
 	*x = RestartEpoch{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3300,7 @@ func (x *RestartEpoch) String() string {
 func (*RestartEpoch) ProtoMessage() {}
 
 func (x *RestartEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3313,7 @@ func (x *RestartEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartEpoch.ProtoReflect.Descriptor instead.
 func (*RestartEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RestartEpoch) GetStamp() uint64 {
@@ -3237,7 +3333,7 @@ type ClientEntry struct {
 
 func (x *ClientEntry) Reset() {
 	*x = ClientEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3345,7 @@ func (x *ClientEntry) String() string {
 func (*ClientEntry) ProtoMessage() {}
 
 func (x *ClientEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3358,7 @@ func (x *ClientEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEntry.ProtoReflect.Descriptor instead.
 func (*ClientEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ClientEntry) GetKey() []byte {
@@ -3313,7 +3409,7 @@ type Client struct {
 
 func (x *Client) Reset() {
 	*x = Client{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3421,7 @@ func (x *Client) String() string {
 func (*Client) ProtoMessage() {}
 
 func (x *Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3434,7 @@ func (x *Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Client.ProtoReflect.Descriptor instead.
 func (*Client) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Client) GetSequence() uint64 {
@@ -3464,7 +3560,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3572,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3585,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Erasure) GetClient() []byte {
@@ -3545,7 +3641,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3653,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3666,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Control) GetFormatVersion() uint32 {
@@ -3710,7 +3806,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3818,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3831,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Repair) GetLastEpoch() uint64 {
@@ -3763,7 +3859,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3871,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3884,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Counters) GetAcceptedUpdateCount() uint64 {
@@ -3872,7 +3968,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +3980,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +3993,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Catalog) GetVersion() uint64 {
@@ -3990,7 +4086,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4002,7 +4098,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4015,7 +4111,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Seed) GetId() uint64 {
@@ -4188,7 +4284,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4200,7 +4296,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[42]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4213,7 +4309,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Base) GetEtag() string {
@@ -4267,7 +4363,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4375,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[43]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4388,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Entry) GetId() *EntryID {
@@ -4348,7 +4444,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4456,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[44]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4469,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EntryID) GetGroup() uint64 {
@@ -4407,7 +4503,7 @@ type FormerEntry struct {
 
 func (x *FormerEntry) Reset() {
 	*x = FormerEntry{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4419,7 +4515,7 @@ func (x *FormerEntry) String() string {
 func (*FormerEntry) ProtoMessage() {}
 
 func (x *FormerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[45]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4432,7 +4528,7 @@ func (x *FormerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerEntry.ProtoReflect.Descriptor instead.
 func (*FormerEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FormerEntry) GetModel() []byte {
@@ -4459,7 +4555,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4471,7 +4567,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[46]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4484,7 +4580,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{46}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Withdrawal) GetAfter() *EntryID {
@@ -4515,7 +4611,7 @@ type NamedVector struct {
 
 func (x *NamedVector) Reset() {
 	*x = NamedVector{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4527,7 +4623,7 @@ func (x *NamedVector) String() string {
 func (*NamedVector) ProtoMessage() {}
 
 func (x *NamedVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[47]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4540,7 +4636,7 @@ func (x *NamedVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVector.ProtoReflect.Descriptor instead.
 func (*NamedVector) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{47}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NamedVector) GetName() string {
@@ -4590,7 +4686,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4698,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4711,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{48}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Checkpoint) GetVersion() uint64 {
@@ -4693,7 +4789,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[49]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4705,7 +4801,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[49]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4718,7 +4814,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{49}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -4829,7 +4925,7 @@ type GroupSample struct {
 
 func (x *GroupSample) Reset() {
 	*x = GroupSample{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[50]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4841,7 +4937,7 @@ func (x *GroupSample) String() string {
 func (*GroupSample) ProtoMessage() {}
 
 func (x *GroupSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[50]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4854,7 +4950,7 @@ func (x *GroupSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSample.ProtoReflect.Descriptor instead.
 func (*GroupSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{50}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GroupSample) GetGroup() uint64 {
@@ -5026,7 +5122,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14first_omitted_epochs\x18\x83\x01 \x03(\v2/.acfl.ledger.CreateTask.FirstOmittedEpochsEntryR\x12firstOmittedEpochs\x1aE\n" +
 	"\x17FirstOmittedEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x83\x01\"\xf1\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x83\x01\"\xe8\a\n" +
 	"\vReplaceTask\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -5045,10 +5141,12 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14first_omitted_epochs\x18\r \x03(\v20.acfl.ledger.ReplaceTask.FirstOmittedEpochsEntryR\x12firstOmittedEpochs\x123\n" +
 	"\asamples\x18\xf0\x01 \x03(\v2\x18.acfl.ledger.GroupSampleR\asamples\x12E\n" +
 	"\x10continued_series\x18\xf1\x01 \x03(\v2\x19.acfl.ledger.BackupSeriesR\x0fcontinuedSeries\x12C\n" +
-	"\x10uncounted_ranges\x18\xf2\x01 \x03(\v2\x17.acfl.ledger.IndexRangeR\x0funcountedRanges\x1aE\n" +
+	"\x10uncounted_ranges\x18\xf2\x01 \x03(\v2\x17.acfl.ledger.IndexRangeR\x0funcountedRanges\x12@\n" +
+	"\x0eforeign_ranges\x18\x8c\x01 \x03(\v2\x18.acfl.ledger.BranchRangeR\rforeignRanges\x123\n" +
+	"\x15removed_foreign_count\x18\x8d\x01 \x01(\x04R\x13removedForeignCount\x1aE\n" +
 	"\x17FirstOmittedEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\f\"\x91\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\f\"\xd3\x06\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -5068,7 +5166,12 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\torigin_id\x18\xf0\x01 \x01(\tR\boriginId\x12E\n" +
 	"\x10continued_series\x18\xf1\x01 \x03(\v2\x19.acfl.ledger.BackupSeriesR\x0fcontinuedSeries\x12=\n" +
 	"\fpublications\x18\xf2\x01 \x03(\v2\x18.acfl.ledger.PublicationR\fpublications\x12C\n" +
-	"\x10uncounted_ranges\x18\xf3\x01 \x03(\v2\x17.acfl.ledger.IndexRangeR\x0funcountedRanges\"p\n" +
+	"\x10uncounted_ranges\x18\xf3\x01 \x03(\v2\x17.acfl.ledger.IndexRangeR\x0funcountedRanges\x12@\n" +
+	"\x0eforeign_ranges\x18\x8c\x01 \x03(\v2\x18.acfl.ledger.BranchRangeR\rforeignRanges\"O\n" +
+	"\vBranchRange\x12\x16\n" +
+	"\x06branch\x18\x01 \x01(\x04R\x06branch\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"p\n" +
 	"\vPublication\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -5079,11 +5182,13 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"}\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xd1\x01\n" +
 	"\aRestore\x12%\n" +
 	"\x0ebackup_version\x18\x01 \x01(\x04R\rbackupVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
-	"\x14skipped_milliseconds\x18\x03 \x01(\x04R\x13skippedMilliseconds\"\x8e\x02\n" +
+	"\x14skipped_milliseconds\x18\x03 \x01(\x04R\x13skippedMilliseconds\x128\n" +
+	"\x15accepted_update_count\x18\x8c\x01 \x01(\x04H\x00R\x13acceptedUpdateCount\x88\x01\x01B\x18\n" +
+	"\x16_accepted_update_count\"\x8e\x02\n" +
 	"\aWindows\x123\n" +
 	"\x15duration_milliseconds\x18\x01 \x01(\x04R\x14durationMilliseconds\x12/\n" +
 	"\x13offset_milliseconds\x18\x02 \x01(\x04R\x12offsetMilliseconds\x12'\n" +
@@ -5418,7 +5523,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(ChangeClient_Action)(0), // 0: acfl.ledger.ChangeClient.Action
 	(*Command)(nil),          // 1: acfl.ledger.Command
@@ -5433,143 +5538,146 @@ var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*CreateTask)(nil),       // 10: acfl.ledger.CreateTask
 	(*ReplaceTask)(nil),      // 11: acfl.ledger.ReplaceTask
 	(*Task)(nil),             // 12: acfl.ledger.Task
-	(*Publication)(nil),      // 13: acfl.ledger.Publication
-	(*BackupSeries)(nil),     // 14: acfl.ledger.BackupSeries
-	(*IndexRange)(nil),       // 15: acfl.ledger.IndexRange
-	(*Restore)(nil),          // 16: acfl.ledger.Restore
-	(*Windows)(nil),          // 17: acfl.ledger.Windows
-	(*AcceptBatch)(nil),      // 18: acfl.ledger.AcceptBatch
-	(*Accept)(nil),           // 19: acfl.ledger.Accept
-	(*Observation)(nil),      // 20: acfl.ledger.Observation
-	(*Update)(nil),           // 21: acfl.ledger.Update
-	(*UpdateBatch)(nil),      // 22: acfl.ledger.UpdateBatch
-	(*Report)(nil),           // 23: acfl.ledger.Report
-	(*Seal)(nil),             // 24: acfl.ledger.Seal
-	(*Publish)(nil),          // 25: acfl.ledger.Publish
-	(*Tally)(nil),            // 26: acfl.ledger.Tally
-	(*Operation)(nil),        // 27: acfl.ledger.Operation
-	(*Outcome)(nil),          // 28: acfl.ledger.Outcome
-	(*ChangeClient)(nil),     // 29: acfl.ledger.ChangeClient
-	(*Import)(nil),           // 30: acfl.ledger.Import
-	(*Retention)(nil),        // 31: acfl.ledger.Retention
-	(*SealRequest)(nil),      // 32: acfl.ledger.SealRequest
-	(*Advance)(nil),          // 33: acfl.ledger.Advance
-	(*RestartEpoch)(nil),     // 34: acfl.ledger.RestartEpoch
-	(*ClientEntry)(nil),      // 35: acfl.ledger.ClientEntry
-	(*Client)(nil),           // 36: acfl.ledger.Client
-	(*Erasure)(nil),          // 37: acfl.ledger.Erasure
-	(*Control)(nil),          // 38: acfl.ledger.Control
-	(*Repair)(nil),           // 39: acfl.ledger.Repair
-	(*Counters)(nil),         // 40: acfl.ledger.Counters
-	(*Catalog)(nil),          // 41: acfl.ledger.Catalog
-	(*Seed)(nil),             // 42: acfl.ledger.Seed
-	(*Base)(nil),             // 43: acfl.ledger.Base
-	(*Entry)(nil),            // 44: acfl.ledger.Entry
-	(*EntryID)(nil),          // 45: acfl.ledger.EntryID
-	(*FormerEntry)(nil),      // 46: acfl.ledger.FormerEntry
-	(*Withdrawal)(nil),       // 47: acfl.ledger.Withdrawal
-	(*NamedVector)(nil),      // 48: acfl.ledger.NamedVector
-	(*Checkpoint)(nil),       // 49: acfl.ledger.Checkpoint
-	(*Event)(nil),            // 50: acfl.ledger.Event
-	(*GroupSample)(nil),      // 51: acfl.ledger.GroupSample
-	nil,                      // 52: acfl.ledger.CreateTask.FirstOmittedEpochsEntry
-	nil,                      // 53: acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
-	nil,                      // 54: acfl.ledger.Retention.FirstOmittedEpochsEntry
+	(*BranchRange)(nil),      // 13: acfl.ledger.BranchRange
+	(*Publication)(nil),      // 14: acfl.ledger.Publication
+	(*BackupSeries)(nil),     // 15: acfl.ledger.BackupSeries
+	(*IndexRange)(nil),       // 16: acfl.ledger.IndexRange
+	(*Restore)(nil),          // 17: acfl.ledger.Restore
+	(*Windows)(nil),          // 18: acfl.ledger.Windows
+	(*AcceptBatch)(nil),      // 19: acfl.ledger.AcceptBatch
+	(*Accept)(nil),           // 20: acfl.ledger.Accept
+	(*Observation)(nil),      // 21: acfl.ledger.Observation
+	(*Update)(nil),           // 22: acfl.ledger.Update
+	(*UpdateBatch)(nil),      // 23: acfl.ledger.UpdateBatch
+	(*Report)(nil),           // 24: acfl.ledger.Report
+	(*Seal)(nil),             // 25: acfl.ledger.Seal
+	(*Publish)(nil),          // 26: acfl.ledger.Publish
+	(*Tally)(nil),            // 27: acfl.ledger.Tally
+	(*Operation)(nil),        // 28: acfl.ledger.Operation
+	(*Outcome)(nil),          // 29: acfl.ledger.Outcome
+	(*ChangeClient)(nil),     // 30: acfl.ledger.ChangeClient
+	(*Import)(nil),           // 31: acfl.ledger.Import
+	(*Retention)(nil),        // 32: acfl.ledger.Retention
+	(*SealRequest)(nil),      // 33: acfl.ledger.SealRequest
+	(*Advance)(nil),          // 34: acfl.ledger.Advance
+	(*RestartEpoch)(nil),     // 35: acfl.ledger.RestartEpoch
+	(*ClientEntry)(nil),      // 36: acfl.ledger.ClientEntry
+	(*Client)(nil),           // 37: acfl.ledger.Client
+	(*Erasure)(nil),          // 38: acfl.ledger.Erasure
+	(*Control)(nil),          // 39: acfl.ledger.Control
+	(*Repair)(nil),           // 40: acfl.ledger.Repair
+	(*Counters)(nil),         // 41: acfl.ledger.Counters
+	(*Catalog)(nil),          // 42: acfl.ledger.Catalog
+	(*Seed)(nil),             // 43: acfl.ledger.Seed
+	(*Base)(nil),             // 44: acfl.ledger.Base
+	(*Entry)(nil),            // 45: acfl.ledger.Entry
+	(*EntryID)(nil),          // 46: acfl.ledger.EntryID
+	(*FormerEntry)(nil),      // 47: acfl.ledger.FormerEntry
+	(*Withdrawal)(nil),       // 48: acfl.ledger.Withdrawal
+	(*NamedVector)(nil),      // 49: acfl.ledger.NamedVector
+	(*Checkpoint)(nil),       // 50: acfl.ledger.Checkpoint
+	(*Event)(nil),            // 51: acfl.ledger.Event
+	(*GroupSample)(nil),      // 52: acfl.ledger.GroupSample
+	nil,                      // 53: acfl.ledger.CreateTask.FirstOmittedEpochsEntry
+	nil,                      // 54: acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
+	nil,                      // 55: acfl.ledger.Retention.FirstOmittedEpochsEntry
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	10, // 0: acfl.ledger.Command.create_task:type_name -> acfl.ledger.CreateTask
-	18, // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
-	24, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
-	25, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
-	27, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
-	29, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
-	30, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
-	23, // 7: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
+	19, // 1: acfl.ledger.Command.accept_batch:type_name -> acfl.ledger.AcceptBatch
+	25, // 2: acfl.ledger.Command.seal:type_name -> acfl.ledger.Seal
+	26, // 3: acfl.ledger.Command.publish:type_name -> acfl.ledger.Publish
+	28, // 4: acfl.ledger.Command.submit_operation:type_name -> acfl.ledger.Operation
+	30, // 5: acfl.ledger.Command.change_client:type_name -> acfl.ledger.ChangeClient
+	31, // 6: acfl.ledger.Command.import:type_name -> acfl.ledger.Import
+	24, // 7: acfl.ledger.Command.report:type_name -> acfl.ledger.Report
 	2,  // 8: acfl.ledger.Command.part:type_name -> acfl.ledger.Part
 	8,  // 9: acfl.ledger.Command.add_task:type_name -> acfl.ledger.NamedTask
 	9,  // 10: acfl.ledger.Command.delete_task:type_name -> acfl.ledger.DeleteTask
 	2,  // 11: acfl.ledger.Command.migration_part:type_name -> acfl.ledger.Part
-	32, // 12: acfl.ledger.Command.request_seal:type_name -> acfl.ledger.SealRequest
-	33, // 13: acfl.ledger.Command.submit_advance:type_name -> acfl.ledger.Advance
-	34, // 14: acfl.ledger.Command.restart_epoch:type_name -> acfl.ledger.RestartEpoch
-	31, // 15: acfl.ledger.Command.add_retention:type_name -> acfl.ledger.Retention
-	31, // 16: acfl.ledger.Command.delete_retention:type_name -> acfl.ledger.Retention
+	33, // 12: acfl.ledger.Command.request_seal:type_name -> acfl.ledger.SealRequest
+	34, // 13: acfl.ledger.Command.submit_advance:type_name -> acfl.ledger.Advance
+	35, // 14: acfl.ledger.Command.restart_epoch:type_name -> acfl.ledger.RestartEpoch
+	32, // 15: acfl.ledger.Command.add_retention:type_name -> acfl.ledger.Retention
+	32, // 16: acfl.ledger.Command.delete_retention:type_name -> acfl.ledger.Retention
 	11, // 17: acfl.ledger.Command.replace_task:type_name -> acfl.ledger.ReplaceTask
-	13, // 18: acfl.ledger.Command.record_publication:type_name -> acfl.ledger.Publication
+	14, // 18: acfl.ledger.Command.record_publication:type_name -> acfl.ledger.Publication
 	4,  // 19: acfl.ledger.Migration.tasks:type_name -> acfl.ledger.MigratedTask
-	38, // 20: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
-	41, // 21: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
+	39, // 20: acfl.ledger.MigratedTask.control:type_name -> acfl.ledger.Control
+	42, // 21: acfl.ledger.MigratedTask.catalog:type_name -> acfl.ledger.Catalog
 	8,  // 22: acfl.ledger.TaskList.tasks:type_name -> acfl.ledger.NamedTask
 	7,  // 23: acfl.ledger.TaskList.spent_times:type_name -> acfl.ledger.SpentTime
 	6,  // 24: acfl.ledger.TaskList.deleted_series:type_name -> acfl.ledger.DeletedSeries
-	14, // 25: acfl.ledger.DeletedSeries.series:type_name -> acfl.ledger.BackupSeries
+	15, // 25: acfl.ledger.DeletedSeries.series:type_name -> acfl.ledger.BackupSeries
 	12, // 26: acfl.ledger.CreateTask.task:type_name -> acfl.ledger.Task
-	41, // 27: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
-	40, // 28: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
-	50, // 29: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
-	52, // 30: acfl.ledger.CreateTask.first_omitted_epochs:type_name -> acfl.ledger.CreateTask.FirstOmittedEpochsEntry
-	41, // 31: acfl.ledger.ReplaceTask.catalog:type_name -> acfl.ledger.Catalog
-	50, // 32: acfl.ledger.ReplaceTask.event:type_name -> acfl.ledger.Event
-	35, // 33: acfl.ledger.ReplaceTask.clients:type_name -> acfl.ledger.ClientEntry
-	15, // 34: acfl.ledger.ReplaceTask.removed_ranges:type_name -> acfl.ledger.IndexRange
-	53, // 35: acfl.ledger.ReplaceTask.first_omitted_epochs:type_name -> acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
-	51, // 36: acfl.ledger.ReplaceTask.samples:type_name -> acfl.ledger.GroupSample
-	14, // 37: acfl.ledger.ReplaceTask.continued_series:type_name -> acfl.ledger.BackupSeries
-	15, // 38: acfl.ledger.ReplaceTask.uncounted_ranges:type_name -> acfl.ledger.IndexRange
-	17, // 39: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
-	16, // 40: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
-	15, // 41: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
-	14, // 42: acfl.ledger.Task.continued_series:type_name -> acfl.ledger.BackupSeries
-	13, // 43: acfl.ledger.Task.publications:type_name -> acfl.ledger.Publication
-	15, // 44: acfl.ledger.Task.uncounted_ranges:type_name -> acfl.ledger.IndexRange
-	19, // 45: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
-	21, // 46: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
-	20, // 47: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
-	36, // 48: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
-	36, // 49: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
-	21, // 50: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
-	28, // 51: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
-	42, // 52: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
-	26, // 53: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
-	50, // 54: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
-	28, // 55: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
-	51, // 56: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
-	0,  // 57: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
-	35, // 58: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
-	50, // 59: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
-	51, // 60: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
-	40, // 61: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
-	54, // 62: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
-	36, // 63: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
-	12, // 64: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
-	24, // 65: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
-	27, // 66: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
-	37, // 67: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
-	27, // 68: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
-	31, // 69: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
-	32, // 70: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
-	33, // 71: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
-	39, // 72: acfl.ledger.Control.pending_repair:type_name -> acfl.ledger.Repair
-	42, // 73: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
-	49, // 74: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
-	48, // 75: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
-	44, // 76: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
-	46, // 77: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
-	47, // 78: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
-	43, // 79: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
-	45, // 80: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
-	44, // 81: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
-	45, // 82: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
-	45, // 83: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
-	42, // 84: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
-	42, // 85: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
-	44, // 86: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
-	50, // 87: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	42, // 27: acfl.ledger.CreateTask.catalog:type_name -> acfl.ledger.Catalog
+	41, // 28: acfl.ledger.CreateTask.counters:type_name -> acfl.ledger.Counters
+	51, // 29: acfl.ledger.CreateTask.events:type_name -> acfl.ledger.Event
+	53, // 30: acfl.ledger.CreateTask.first_omitted_epochs:type_name -> acfl.ledger.CreateTask.FirstOmittedEpochsEntry
+	42, // 31: acfl.ledger.ReplaceTask.catalog:type_name -> acfl.ledger.Catalog
+	51, // 32: acfl.ledger.ReplaceTask.event:type_name -> acfl.ledger.Event
+	36, // 33: acfl.ledger.ReplaceTask.clients:type_name -> acfl.ledger.ClientEntry
+	16, // 34: acfl.ledger.ReplaceTask.removed_ranges:type_name -> acfl.ledger.IndexRange
+	54, // 35: acfl.ledger.ReplaceTask.first_omitted_epochs:type_name -> acfl.ledger.ReplaceTask.FirstOmittedEpochsEntry
+	52, // 36: acfl.ledger.ReplaceTask.samples:type_name -> acfl.ledger.GroupSample
+	15, // 37: acfl.ledger.ReplaceTask.continued_series:type_name -> acfl.ledger.BackupSeries
+	16, // 38: acfl.ledger.ReplaceTask.uncounted_ranges:type_name -> acfl.ledger.IndexRange
+	13, // 39: acfl.ledger.ReplaceTask.foreign_ranges:type_name -> acfl.ledger.BranchRange
+	18, // 40: acfl.ledger.Task.windows:type_name -> acfl.ledger.Windows
+	17, // 41: acfl.ledger.Task.restores:type_name -> acfl.ledger.Restore
+	16, // 42: acfl.ledger.Task.removed_ranges:type_name -> acfl.ledger.IndexRange
+	15, // 43: acfl.ledger.Task.continued_series:type_name -> acfl.ledger.BackupSeries
+	14, // 44: acfl.ledger.Task.publications:type_name -> acfl.ledger.Publication
+	16, // 45: acfl.ledger.Task.uncounted_ranges:type_name -> acfl.ledger.IndexRange
+	13, // 46: acfl.ledger.Task.foreign_ranges:type_name -> acfl.ledger.BranchRange
+	20, // 47: acfl.ledger.AcceptBatch.accepts:type_name -> acfl.ledger.Accept
+	22, // 48: acfl.ledger.Accept.update:type_name -> acfl.ledger.Update
+	21, // 49: acfl.ledger.Accept.observation:type_name -> acfl.ledger.Observation
+	37, // 50: acfl.ledger.Observation.client:type_name -> acfl.ledger.Client
+	37, // 51: acfl.ledger.Update.previous_client:type_name -> acfl.ledger.Client
+	22, // 52: acfl.ledger.UpdateBatch.updates:type_name -> acfl.ledger.Update
+	29, // 53: acfl.ledger.Seal.advance:type_name -> acfl.ledger.Outcome
+	43, // 54: acfl.ledger.Publish.seeds:type_name -> acfl.ledger.Seed
+	27, // 55: acfl.ledger.Publish.tallies:type_name -> acfl.ledger.Tally
+	51, // 56: acfl.ledger.Publish.events:type_name -> acfl.ledger.Event
+	29, // 57: acfl.ledger.Publish.outcomes:type_name -> acfl.ledger.Outcome
+	52, // 58: acfl.ledger.Publish.samples:type_name -> acfl.ledger.GroupSample
+	0,  // 59: acfl.ledger.ChangeClient.action:type_name -> acfl.ledger.ChangeClient.Action
+	36, // 60: acfl.ledger.Import.clients:type_name -> acfl.ledger.ClientEntry
+	51, // 61: acfl.ledger.Import.events:type_name -> acfl.ledger.Event
+	52, // 62: acfl.ledger.Import.samples:type_name -> acfl.ledger.GroupSample
+	41, // 63: acfl.ledger.Retention.counters:type_name -> acfl.ledger.Counters
+	55, // 64: acfl.ledger.Retention.first_omitted_epochs:type_name -> acfl.ledger.Retention.FirstOmittedEpochsEntry
+	37, // 65: acfl.ledger.ClientEntry.client:type_name -> acfl.ledger.Client
+	12, // 66: acfl.ledger.Control.task:type_name -> acfl.ledger.Task
+	25, // 67: acfl.ledger.Control.sealed:type_name -> acfl.ledger.Seal
+	28, // 68: acfl.ledger.Control.pending_operations:type_name -> acfl.ledger.Operation
+	38, // 69: acfl.ledger.Control.pending_erasures:type_name -> acfl.ledger.Erasure
+	28, // 70: acfl.ledger.Control.deferred_operations:type_name -> acfl.ledger.Operation
+	32, // 71: acfl.ledger.Control.retentions:type_name -> acfl.ledger.Retention
+	33, // 72: acfl.ledger.Control.seal_request:type_name -> acfl.ledger.SealRequest
+	34, // 73: acfl.ledger.Control.pending_advances:type_name -> acfl.ledger.Advance
+	40, // 74: acfl.ledger.Control.pending_repair:type_name -> acfl.ledger.Repair
+	43, // 75: acfl.ledger.Catalog.seeds:type_name -> acfl.ledger.Seed
+	50, // 76: acfl.ledger.Seed.checkpoints:type_name -> acfl.ledger.Checkpoint
+	49, // 77: acfl.ledger.Seed.vectors:type_name -> acfl.ledger.NamedVector
+	45, // 78: acfl.ledger.Seed.head:type_name -> acfl.ledger.Entry
+	47, // 79: acfl.ledger.Seed.former_entries:type_name -> acfl.ledger.FormerEntry
+	48, // 80: acfl.ledger.Seed.withdrawals:type_name -> acfl.ledger.Withdrawal
+	44, // 81: acfl.ledger.Seed.bases:type_name -> acfl.ledger.Base
+	46, // 82: acfl.ledger.Entry.id:type_name -> acfl.ledger.EntryID
+	45, // 83: acfl.ledger.FormerEntry.entry:type_name -> acfl.ledger.Entry
+	46, // 84: acfl.ledger.Withdrawal.after:type_name -> acfl.ledger.EntryID
+	46, // 85: acfl.ledger.Withdrawal.last:type_name -> acfl.ledger.EntryID
+	43, // 86: acfl.ledger.Checkpoint.merged:type_name -> acfl.ledger.Seed
+	43, // 87: acfl.ledger.Checkpoint.successor:type_name -> acfl.ledger.Seed
+	45, // 88: acfl.ledger.Checkpoint.entry:type_name -> acfl.ledger.Entry
+	51, // 89: acfl.ledger.Event.parts:type_name -> acfl.ledger.Event
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -5601,16 +5709,17 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_CompleteRepair)(nil),
 		(*Command_RecordPublication)(nil),
 	}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[20].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[48].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[50].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[49].OneofWrappers = []any{}
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
