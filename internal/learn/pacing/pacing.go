@@ -88,6 +88,8 @@ type Group struct {
 type Capacity struct {
 	// UpdatesPerSecond may be infinite.
 	UpdatesPerSecond float64
+	// NodeShare replaces 1/Task.NodeCount as this node's part of that rate, if it is larger.
+	NodeShare float64
 	// Pressure is the Client.ComputePriority below which an upload is refused now.
 	Pressure float64
 	Reason   api.DeferralReason
@@ -201,7 +203,7 @@ func (p *Pacer) applyRateLimits(task Task, client Client, now float64) Deferral 
 		}
 	}
 	if client.Stage != StageUninvited {
-		p.capacity.advanceTime(now, task.Capacity.UpdatesPerSecond/nodeCount, capacityBurstSeconds)
+		p.capacity.advanceTime(now, task.Capacity.UpdatesPerSecond*max(1/nodeCount, task.Capacity.NodeShare), capacityBurstSeconds)
 		if charged = append(charged, &p.capacity); !p.hasCapacity(client, task) {
 			return deferClient(&p.capacity, task.Capacity.Reason)
 		}

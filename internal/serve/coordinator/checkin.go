@@ -26,7 +26,7 @@ const (
 )
 
 // CheckIn returns the client's group and the model to deploy, and invites or defers the client. It writes nothing.
-func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (api.CheckInReply, error) {
+func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (reply api.CheckInReply, err error) {
 	stage := c.getStage(request)
 	if stage == pacing.StageUninvited {
 		if err := c.checkTrainingCapacity(request.ClientID); err != nil {
@@ -37,7 +37,13 @@ func (c *Coordinator) CheckIn(ctx context.Context, request api.CheckInRequest) (
 		return api.CheckInReply{}, err
 	}
 	if stage == pacing.StageUninvited || stage == pacing.StageInvited {
+		// The charge precedes the wait for the state, since any number of simultaneous check-ins would pass otherwise.
 		c.Capacity.ChargeRound()
+		defer func() {
+			if err != nil || reply.Deferral != "" {
+				c.Capacity.RefundRound()
+			}
+		}()
 	}
 	ctx, end := c.beginRequest(ctx, request.Body)
 	defer end()

@@ -104,6 +104,7 @@ func (c *Coordinator) getCapacity(state *catalog.State) pacing.Capacity {
 			UpdatesPerSecond: quota, Pressure: max(limit.Pressure, c.Capacity.GetQuotaPressure()), Reason: api.DeferralQuota,
 		}
 	}
+	combined.NodeShare = limit.IngressShare
 	return combined
 }
 

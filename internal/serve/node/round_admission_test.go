@@ -18,29 +18,33 @@ func (c *testCluster) sendUninvitedCheckIn(nodeID uint64, clientID string) error
 	return err
 }
 
-// runAfterSlowEpochs calls test after two epochs of 15 s, on disks with room for a few hundred updates.
+// publishSlowEpochs publishes two epochs of 15 s, on disks with room for a few hundred updates. All uploads go to node 1.
+func (c *smallDiskCluster) publishSlowEpochs() {
+	c.contributeUpdate(1, 0, 0)
+	c.flushEpoch(1)
+	for id := range c.nodes {
+		c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetPublicationBytes()+(256<<10))
+	}
+	setFailing := func(isFailing bool) {
+		for id := range c.nodes {
+			c.areBlobsFailing[id].Store(isFailing)
+		}
+	}
+	for marker := 1; marker <= 2; marker++ {
+		c.contributeUpdate(1, 0, marker)
+		setFailing(true)
+		require.Value(c.getCoordinator(1).Ledger.RequestSeal(c.ctx, 0, false))
+		time.Sleep(15 * time.Second)
+		setFailing(false)
+		for c.getCoordinator(1).GetStatus().AppliedUpdateCount <= uint64(marker) {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
 func runAfterSlowEpochs(t *testing.T, test func(*smallDiskCluster)) {
 	runWithSmallDisks(t, func(c *smallDiskCluster) {
-		c.contributeUpdate(1, 0, 0)
-		c.flushEpoch(1)
-		for id := range c.nodes {
-			c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetPublicationBytes()+(256<<10))
-		}
-		setFailing := func(isFailing bool) {
-			for id := range c.nodes {
-				c.areBlobsFailing[id].Store(isFailing)
-			}
-		}
-		for marker := 1; marker <= 2; marker++ {
-			c.contributeUpdate(1, 0, marker)
-			setFailing(true)
-			require.Value(c.getCoordinator(1).Ledger.RequestSeal(c.ctx, 0, false))
-			time.Sleep(15 * time.Second)
-			setFailing(false)
-			for c.getCoordinator(1).GetStatus().AppliedUpdateCount <= uint64(marker) {
-				time.Sleep(100 * time.Millisecond)
-			}
-		}
+		c.publishSlowEpochs()
 		test(c)
 	})
 }
@@ -118,4 +122,67 @@ func TestInvitedRoundsTakeTheRateOfTheUninvited(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		require.NoError(c, c.sendUninvitedCheckIn(1, "uninvited"))
 	})
+}
+
+func TestCheckInsThatBeginNoRoundUseNoRate(t *testing.T) {
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		const checkInCount = 100
+		c.applyOperation(api.Operation{
+			Type: api.EventSettings, Settings: []byte(`{"traffic_share":0.95,"pacing":{"min_upload_interval_s":3600}}`),
+		})
+		ineligibleMarker := 100
+		for c.sendAsk(1, ineligibleMarker).Deferral != api.DeferralIneligible {
+			ineligibleMarker++
+		}
+		require.NoError(c, c.getCoordinator(1).SetClientBlocked(c.ctx, "blocked", true))
+		c.publishSlowEpochs()
+		for name, request := range map[string]api.CheckInRequest{
+			"blocked":    {ClientID: "blocked", TaskID: c.task.TaskID},
+			"mismatched": {ClientID: "mismatched", TaskID: "other"},
+			"ineligible": {ClientID: fmt.Sprint("client", ineligibleMarker), TaskID: c.task.TaskID},
+			"deferred":   {ClientID: "client1", TaskID: c.task.TaskID},
+		} {
+			request.Encoding, request.Body = api.EncodingF32, encodeBody(0, -1)
+			for range checkInCount {
+				reply, err := c.getCoordinator(1).CheckIn(c.ctx, request)
+				require.True(c, err != nil || reply.Deferral != "", "the %s client began a round", name)
+			}
+			limit := c.getCoordinator(1).Capacity.GetLimit()
+			require.True(c, limit.UpdatesPerSecond < checkInCount/2 && limit.EarlyPressure == 0, "the %s client left the limit %+v", name, limit)
+		}
+	})
+}
+
+// A client may know only one endpoint.
+func TestNodeThatGetsAllUploadsAdmitsTheWholeRate(t *testing.T) {
+	const secondCount, requestsPerSecond = 4, 50
+	for name, beginRound := range map[string]func(c *smallDiskCluster, nodeID uint64, marker int) bool{
+		"uninvited": func(c *smallDiskCluster, nodeID uint64, marker int) bool {
+			return c.sendUninvitedCheckIn(nodeID, fmt.Sprint("client", marker)) == nil
+		},
+		"invited": func(c *smallDiskCluster, nodeID uint64, marker int) bool {
+			return c.sendAsk(nodeID, marker).Deferral == ""
+		},
+	} {
+		runAfterSlowEpochs(t, func(c *smallDiskCluster) {
+			var admittedCounts [2]float64
+			var allowedCount float64
+			// The first second fills the bursts.
+			for index := -requestsPerSecond; index < secondCount*requestsPerSecond; index++ {
+				if index == 0 {
+					admittedCounts, allowedCount = [2]float64{}, 0
+				}
+				for nodeIndex := range admittedCounts {
+					if beginRound(c, uint64(1+nodeIndex), 1000+index) {
+						admittedCounts[nodeIndex]++
+					}
+				}
+				allowedCount += c.getCoordinator(1).Capacity.GetLimit().UpdatesPerSecond / requestsPerSecond
+				time.Sleep(time.Second / requestsPerSecond)
+			}
+			busyShare, idleShare := admittedCounts[0]/allowedCount, admittedCounts[1]/allowedCount
+			require.True(c, 0.8 < busyShare && busyShare < 1.5 && 0.2 < idleShare && idleShare < 0.6,
+				"nodes 1 and 2 admitted %v %s rounds of %.0f, expected all and a third", admittedCounts, name, allowedCount)
+		})
+	}
 }
