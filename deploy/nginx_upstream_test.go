@@ -91,9 +91,13 @@ func TestNginxSkipsNodeAfterItsFailure(t *testing.T) {
 
 // A paused node keeps its established connections open, so proxy_connect_timeout does not apply to them.
 func TestNginxTimesOutSilentNodeBeforeClientDoes(t *testing.T) {
+	// A node with slow disks takes up to 30 s for an upload, and nginx must wait for that.
+	const slowUploadPath, slowUploadDuration = "/tasks/emoji/v1/clients/device/updates/2", 20 * time.Second
 	var requestedPaths sync.Map
 	p := startProxyForHandler(t, func(_ http.ResponseWriter, request *http.Request) {
-		if _, isRepeated := requestedPaths.LoadOrStore(request.URL.Path, true); !isRepeated {
+		if request.URL.Path == slowUploadPath {
+			time.Sleep(slowUploadDuration)
+		} else if _, isRepeated := requestedPaths.LoadOrStore(request.URL.Path, true); !isRepeated {
 			select {
 			case <-request.Context().Done():
 			case <-t.Context().Done():
@@ -106,7 +110,8 @@ func TestNginxTimesOutSilentNodeBeforeClientDoes(t *testing.T) {
 	for methodAndPath, expectedStatus := range map[string]int{
 		"GET /v1/task": 200, "GET /v1/models/name": 200, "GET /v1/groups/1/model": 504, "GET /v1/clients/device/updates/latest": 504,
 		"PUT /v1/clients/device/updates/1": 504, "POST /v1/clients/device/evaluations": 504,
-		"POST /tasks/emoji/v1/clients/a%2Fb/checkins": 504,
+		"POST /tasks/emoji/v1/clients/a%2Fb/checkins": 504, "PUT " + slowUploadPath: 200,
+		"GET /v1/clients/device/tasks": 504, "POST /v1/clients/device/metrics": 504,
 	} {
 		requests.Go(func() {
 			method, path, _ := strings.Cut(methodAndPath, " ")
