@@ -151,11 +151,14 @@ func TestChartAcceptsEmptyValuesAndTheConditionOfAParent(t *testing.T) {
 		findObject(t, objects, "NetworkPolicy", "acfl")
 		findObject(t, objects, "ReplicaSet", "acfl-4")
 	}
-	objects := renderChart(t, "backup.destination=s3://b,backup.environmentSecret=s3,backup.keep=null,backup.caSecret=authority")
-	pod := findObject(t, objects, "CronJob", "acfl-backup").getPod()
-	arguments := strings.Join(pod.Containers[0].Args, " ")
-	require.True(t, !strings.Contains(arguments, "--keep") && pod.Volumes[1].Secret.SecretName == "authority",
-		"the backup has the arguments %q and the volumes %v", arguments, pod.Volumes)
+	// With --reuse-values, Helm ignores a null for a value that an earlier command has set. So 0 must work too.
+	for _, keep := range []string{"null", "0"} {
+		objects := renderChart(t, "backup.destination=s3://b,backup.environmentSecret=s3,backup.caSecret=authority,backup.keep="+keep)
+		pod := findObject(t, objects, "CronJob", "acfl-backup").getPod()
+		arguments := strings.Join(pod.Containers[0].Args, " ")
+		require.True(t, !strings.Contains(arguments, "--keep") && pod.Volumes[1].Secret.SecretName == "authority",
+			"the backup has the arguments %q and the volumes %v", arguments, pod.Volumes)
+	}
 }
 
 func TestOnlyTheNamedNodeTrustsItsDisk(t *testing.T) {

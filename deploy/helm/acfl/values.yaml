@@ -45,7 +45,7 @@ backup:
   # s3://BUCKET/PREFIX, or a directory of claimName. Empty disables the CronJob.
   destination: ""
   schedule: "0 3 * * *"
-  # Null deletes no backup.
+  # 0 deletes no backup.
   keep: 7
   # A Secret with AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
   environmentSecret: ""
