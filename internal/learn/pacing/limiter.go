@@ -22,14 +22,19 @@ func (l *limiter) advanceTime(now, rate, burstSeconds float64) {
 	l.rate = min(max(rate, 1/maxRate), maxRate)
 	l.burstCount = max(l.rate*burstSeconds, 1)
 	drainedCount := l.rate * max(now-l.time, 0)
-	l.usedCount = min(max(l.usedCount-drainedCount, 0), l.burstCount+1)
+	l.usedCount = min(max(l.usedCount-drainedCount, 0), l.computeMaxUsedCount(1)+2)
 	l.deferredCount, l.time = max(l.deferredCount-drainedCount, 0), max(now, l.time)
 }
 
-// hasToken reports whether a client with priority, from 0 to 1, may take a token. Any client may use the first half
-// of the burst, so a limit that does not bind defers none. The second half is divided by priority.
+// computeMaxUsedCount returns up to which usedCount a client with priority, from 0 to 1, may take a token. Any client may use the
+// first half of the burst, so a limit that does not bind defers none. The second half, at least one token, is divided by priority.
+func (l *limiter) computeMaxUsedCount(priority float64) float64 {
+	halfCount := (l.burstCount - 1) / 2
+	return halfCount + math.Sqrt(priority)*max(halfCount, 1)
+}
+
 func (l *limiter) hasToken(priority float64) bool {
-	return l.usedCount <= (1+math.Sqrt(priority))/2*(l.burstCount-1)
+	return l.usedCount <= l.computeMaxUsedCount(priority)
 }
 
 // scheduleReturn returns the delay of a deferred client. The clients of a burst return at about 70% of the rate.

@@ -220,7 +220,7 @@ func (p *Pacer) applyRateLimits(task Task, client Client, now float64) Deferral 
 // hasCapacity reserves one token beyond the burst for idle groups, whose clients are invited whenever their uploads would be accepted.
 func (p *Pacer) hasCapacity(client Client, task Task) bool {
 	if task.Group.IsIdle && !client.IsNew {
-		return task.Capacity.Pressure < 1 && p.capacity.usedCount <= p.capacity.burstCount
+		return task.Capacity.Pressure < 1 && p.capacity.usedCount <= p.capacity.computeMaxUsedCount(1)+1
 	}
 	priority := client.ComputePriority(task.Group)
 	return priority >= pressureLead*task.Capacity.Pressure && p.capacity.hasToken(priority)

@@ -131,6 +131,19 @@ func TestCapacityGoesToNewClientsRareReportersAndSmallGroupsFirst(t *testing.T) 
 	}
 }
 
+func TestSmallGroupGoesFirstAtAnyRate(t *testing.T) {
+	for _, rate := range []float64{0.05, 0.5, 1, 2} {
+		large := Task{Group: Group{RelativeSize: 2}, Capacity: Capacity{UpdatesPerSecond: rate, Reason: api.DeferralQuota}}
+		small := large
+		small.Group.RelativeSize = 0.1
+		// The small group's asks alone exceed the rate.
+		counts := floodPacer(20, []Task{small, large, large, large}, slices.Repeat([]Client{{IsEligible: true, Balance: 0.05}}, 4))
+		if total := counts[0] + counts[1] + counts[2] + counts[3]; counts[0] < total*9/10 || float64(total) > 3602*rate+2 {
+			t.Errorf("the invitations are %v at the rate %v, expected 90%% for the small group, and at most the rate", counts, rate)
+		}
+	}
+}
+
 func TestFloodOfNewClientsDoesNotStarveAnIdleGroup(t *testing.T) {
 	for _, rate := range []float64{0.001, 10} {
 		busy := Task{Capacity: Capacity{UpdatesPerSecond: rate, Reason: api.DeferralCapacity}}
