@@ -68,10 +68,10 @@ With 167 offered and the fault, `ec18e71e` had 160 a second at a p99 of 8.7 s, a
 
 The clients of `limiter_test.go` now obey the limit of the rounds too, which is a changed workload. An independent reviewer (a model) ran the former one, in which only uploads are limited.
 The backlog still fits, but three tests fail: 167 to 822 a second instead of 400, an epoch of 30.09 s against 30, and seconds without any upload with epochs of 67.5 s against 60.
-So that case is a regression, and `TestUploadsWithoutRecentCheckInsGetASteadyRate` is its expected failure.
+That regression was [fixed later](bugs/uploads-are-admitted-in-bursts.md), by removing the second budget.
 
 The majority's rate also limited uploads at first. `TestSmallDisksServeSteadilyWithNodesDown` then failed once, with 12 acknowledgments in the 5 s after a restart, where it requires 15.
-That window had a mean of 39 in 48 runs, against 42 at `fa3269b0`, and 51 in 72 runs without that rate. So it now limits only rounds. The lowest window of those 72 runs had 16, against 21 at `fa3269b0`, so the margin is thin.
+That window had a mean of 39 in 48 runs, against 42 at `fa3269b0`, and 51 in 72 runs without that rate. So it now limits only rounds. The lowest window of those 72 runs had 16, against 21 at `fa3269b0`. [That had another cause](bugs/one-low-report-lowers-the-rate.md).
 
 ## What stands in the way
 

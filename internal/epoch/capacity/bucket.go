@@ -22,10 +22,8 @@ func countBurstUpdates(updatesPerSecond float64, burstDuration time.Duration) fl
 	return max(1, updatesPerSecond*burstDuration.Seconds())
 }
 
-func (b *bucket) computePressure(
-	now time.Time, acceptedCount uint64, updatesPerSecond float64, burstDuration time.Duration, maxExcessCount float64,
-) float64 {
-	burstCount := countBurstUpdates(updatesPerSecond, burstDuration)
+// computePressure rises from 0 to 1 while the level grows from burstCount to twice that.
+func (b *bucket) computePressure(now time.Time, acceptedCount uint64, updatesPerSecond, burstCount, maxExcessCount float64) float64 {
 	// The count falls when a replica reloads its state, and jumps when it catches up.
 	b.excessCount += float64(acceptedCount) - float64(b.acceptedCount)
 	if elapsed := now.Sub(b.drainTime); elapsed > 0 {
@@ -33,14 +31,6 @@ func (b *bucket) computePressure(
 	}
 	b.excessCount, b.acceptedCount, b.drainTime = min(max(b.excessCount, 0), max(3*burstCount, maxExcessCount)), acceptedCount, now
 	return max(0, b.excessCount/burstCount-1)
-}
-
-// computeLevel returns the used share of one burst, and forgets the updates beyond it.
-func (b *bucket) computeLevel(now time.Time, acceptedCount uint64, updatesPerSecond float64, burstDuration time.Duration) float64 {
-	b.computePressure(now, acceptedCount, updatesPerSecond, burstDuration, 0)
-	burstCount := countBurstUpdates(updatesPerSecond, burstDuration)
-	b.excessCount = min(b.excessCount, burstCount)
-	return b.excessCount / burstCount
 }
 
 // quotaBucket charges every accepted update, even if concurrent uploads have exceeded the burst before the first was counted.
@@ -66,5 +56,5 @@ func (q *quotaBucket) computeQuotaPressure(now time.Time, acceptedCount, setting
 	if !q.confirmed.drainTime.IsZero() && now.Sub(q.confirmed.drainTime) > maxConfirmationAge {
 		q.bucket, maxExcessCount = q.confirmed, math.Inf(1)
 	}
-	return q.computePressure(now, acceptedCount, updatesPerSecond, quotaBurstDuration, maxExcessCount)
+	return q.computePressure(now, acceptedCount, updatesPerSecond, countBurstUpdates(updatesPerSecond, quotaBurstDuration), maxExcessCount)
 }

@@ -164,7 +164,7 @@ func TestOverloadKeepsTheGoodputAndRefusesNoUpload(t *testing.T) {
 			}
 			return 667
 		}, false, getHealthyResources, seed}.simulateCluster(endSecond + 120)
-		if sum := sumSeconds(seconds); sum.refusedUploadCount > 0 || sum.backlogShare > uploadBudget.maxShare {
+		if sum := sumSeconds(seconds); sum.refusedUploadCount > 0 || sum.backlogShare > hardUploadShare {
 			t.Errorf("got %+v with seed %d, expected no refused upload, and room on the disks", sum, seed)
 		}
 		if rate := sumSeconds(seconds[settledSecond:endSecond]).acceptedCount / (endSecond - settledSecond); rate < 0.95*sustainedRate {

@@ -203,6 +203,9 @@ func (s *Store) CheckSmallestPut() error { return s.records.CheckSmallestPut() }
 // GetSpace returns the recent use of the disk.
 func (s *Store) GetSpace() segment.Space { return s.records.GetSpace() }
 
+// MeasureAvailableBytes brings GetSpace up to date with the file system.
+func (s *Store) MeasureAvailableBytes() { s.records.MeasureAvailableBytes() }
+
 // GetSyncDuration returns the recent mean time that this node takes to sync fragments.
 func (s *Store) GetSyncDuration() time.Duration { return s.records.GetSyncDuration() }
 

@@ -80,6 +80,9 @@ func (s *Store) checkSpace(size int64, addedCount int) error {
 	return nil
 }
 
+// MeasureAvailableBytes brings GetSpace up to date with the file system.
+func (s *Store) MeasureAvailableBytes() { s.refreshAvailableBytes() }
+
 func (s *Store) refreshAvailableBytes() {
 	if s.lacksDirectory.Load() && vfsutil.CreateDirectory(s.options.FS, s.options.Directory) == nil {
 		s.lacksDirectory.Store(false)
