@@ -34,8 +34,10 @@ const (
 	requestTimeout = 5 * time.Second
 	// An upload waits for a sync in progress and for its own, of its fragments and then of the log, and may be fenced once.
 	syncsPerRequest = 8
-	// maxSlowDiskTimeout is half the attempt timeout of the client libraries.
-	maxSlowDiskTimeout = 30 * time.Second
+	// The fragments of a body have up to a few times its size.
+	minPayloadBytesPerSecond = 4 << 20
+	// maxExtendedTimeout is half the attempt timeout of the client libraries.
+	maxExtendedTimeout = 30 * time.Second
 	// operatorTimeout bounds the time in which an operator's request makes no progress.
 	operatorTimeout = 2 * time.Minute
 )
@@ -152,7 +154,7 @@ func (c *Coordinator) readView(ctx context.Context) (*ledger.View, error) {
 	if err := c.checkQuorum(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := c.boundRequest(ctx)
+	ctx, cancel := c.boundRequest(ctx, 0)
 	defer cancel()
 	return c.Ledger.ReadView(ctx)
 }

@@ -16,7 +16,7 @@ func (c *Coordinator) ReadTaskList(ctx context.Context) (*ledgerpb.TaskList, err
 	if err := c.checkQuorum(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := c.boundRequest(ctx)
+	ctx, cancel := c.boundRequest(ctx, 0)
 	defer cancel()
 	return c.Ledger.ReadTaskList(ctx)
 }
