@@ -52,9 +52,10 @@ func runAfterSlowEpochs(t *testing.T, test func(*smallDiskCluster)) {
 func TestUninvitedRoundsAreLimitedBeforeTheirUploadsArrive(t *testing.T) {
 	runAfterSlowEpochs(t, func(c *smallDiskCluster) {
 		const checkInCount = 300
-		rate, admittedCount := c.getCoordinator(1).Capacity.GetLimit().UpdatesPerSecond, 0
+		// Node 2 has a third of the rate.
+		rate, admittedCount := c.getCoordinator(2).Capacity.GetLimit().UpdatesPerSecond, 0
 		for index := range checkInCount {
-			if err := c.sendUninvitedCheckIn(1, fmt.Sprint("uninvited", index)); err == nil {
+			if err := c.sendUninvitedCheckIn(2, fmt.Sprint("uninvited", index)); err == nil {
 				admittedCount++
 			} else {
 				c.expectCode(err, api.CodeOverloaded)
@@ -62,7 +63,7 @@ func TestUninvitedRoundsAreLimitedBeforeTheirUploadsArrive(t *testing.T) {
 		}
 		require.True(c, rate < checkInCount/2 && 0 < admittedCount && float64(admittedCount) <= 3+rate,
 			"%d of %d simultaneous check-ins were admitted at a limit of %.0f a second", admittedCount, checkInCount, rate)
-		require.Value(c.getCoordinator(1).AdmitUpload(c.ctx, "uninvited0", 1))
+		require.Value(c.getCoordinator(2).AdmitUpload(c.ctx, "uninvited0", 1))
 	})
 }
 
