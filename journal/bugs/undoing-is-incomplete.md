@@ -19,4 +19,21 @@ The random histories of the registry check the withdrawals against their own rec
 
 **Costs.** To keep an initial seed that the reviewer found redundant, an operator must split and pin it. A reversed split drops the review's further splits of that group until the next search.
 
-**Open.** A group's checkpoints still end with its merge, so a fault of its own has no rollback afterwards (`TestGroupThatARollbackReturnsCanBeRolledBack`). Keeping them needs a new stored layout, and up to nine more models on disk for each fold.
+## A merged group lost its checkpoints
+
+A faulty model that a group had released itself returned with it, and no rollback could withdraw it.
+
+**Invariant.** A group that returns with its head can be rolled back as far as before its merge, up to the last fold into it.
+
+The fold keeps the group's oldest periodic checkpoint that no fold follows, and returns it with the head. The checkpoint names the ended IDs that it has outlasted, so its rollback also withdraws their later entries.
+I had expected a new stored layout, but the record of a folded seed could always hold checkpoints, and collection and backups follow them.
+
+| Rejected | Objection |
+|---|---|
+| Keeping all checkpoints | Up to six more models for each fold, which can stay for good, and records that nest without bound |
+| A checkpoint of the successor's model | The operator could withdraw the fault only by giving up all of the group's training |
+| Deriving the ended IDs from the checkpoint's entry | A withdrawal can replace that with another group's entry, whose later ones would then be withdrawn |
+
+**Cost.** One more model on the disks for each fold's checkpoint. A group that was merged before format 6 has none.
+
+**Tests.** `TestGroupThatReturnsFromAMergeCanBeRolledBack` replaces the expected failure, and `TestCheckpointOfMergedGroupOutlastsCollectionAndRestore` runs on nodes. 300 random histories of the registry passed, with 54 such rollbacks.

@@ -15,9 +15,11 @@ import (
 const (
 	checkpointsPerKind = 3
 	// maxFoldCount bounds a group's record. A fold beyond it is dropped together with all earlier checkpoints.
-	maxFoldCount   = 64
-	secondsPerHour = 3600
-	secondsPerDay  = 24 * secondsPerHour
+	maxFoldCount = 64
+	// maxFormerGroupCount bounds the folds that one checkpoint outlasts.
+	maxFormerGroupCount = 8
+	secondsPerHour      = 3600
+	secondsPerDay       = 24 * secondsPerHour
 )
 
 // Checkpoint is an immutable target of a rollback. It holds only entries, so a rollback reveals nothing that was not released.
@@ -29,6 +31,8 @@ type Checkpoint struct {
 	ServedMass *float64
 	// Fold is nil in a periodic checkpoint.
 	Fold *Fold
+	// FormerGroups are the ended groups that the checkpoint has outlasted. A rollback to it withdraws their later entries too.
+	FormerGroups []uint64
 }
 
 // Fold records the group that was merged or retired into a checkpoint's group, just after the checkpoint.
@@ -37,6 +41,34 @@ type Fold struct {
 	Entry *registry.Entry
 	// Successor is the seed of the checkpoint's group before the fold. It is nil if that is unknown.
 	Successor *SavedSeed
+	// Checkpoint is a periodic one of the folded group, or nil. It returns with Entry, so that a fault in that can still be rolled back.
+	Checkpoint *Checkpoint
+}
+
+// selectLastingCheckpoint returns the Fold.Checkpoint of the group, whose ID is id: its oldest checkpoint that no fold follows.
+// One is enough to withdraw a fault, and each keeps a model on the disks for as long as the fold's checkpoint lasts.
+func (g *Group) selectLastingCheckpoint(id uint64) *Checkpoint {
+	var oldest *Checkpoint
+	for _, checkpoint := range slices.Backward(g.Checkpoints) {
+		if checkpoint.Fold != nil {
+			break
+		}
+		oldest = checkpoint
+	}
+	if oldest == nil || len(oldest.FormerGroups) >= maxFormerGroupCount {
+		return nil
+	}
+	return &Checkpoint{
+		Version: oldest.Version, TaskTime: oldest.TaskTime, Entry: oldest.Entry, FormerGroups: append(slices.Clip(oldest.FormerGroups), id),
+	}
+}
+
+// listReturnedCheckpoints returns the checkpoints of a group that undoes fold, and starts from head.
+func (s *State) listReturnedCheckpoints(fold *Fold, head *registry.Entry) []*Checkpoint {
+	if fold == nil || fold.Checkpoint == nil || head.ID != fold.Entry.ID || s.isWithdrawn(fold.Checkpoint.Entry.ID) {
+		return nil
+	}
+	return []*Checkpoint{fold.Checkpoint}
 }
 
 // loadSides returns the two seeds just before the fold. successor is nil if f.Successor is.
@@ -107,7 +139,10 @@ func (c *Checkpoint) replaceEntries(isReplaced func(*registry.Entry) bool, repla
 	}
 	if c.Fold != nil && isReplaced(c.Fold.Entry) {
 		next.Fold = new(*c.Fold)
-		next.Fold.Entry = replacement
+		next.Fold.Entry, next.Fold.Checkpoint = replacement, nil
+	} else if c.Fold != nil && c.Fold.Checkpoint != nil {
+		next.Fold = new(*c.Fold)
+		next.Fold.Checkpoint = c.Fold.Checkpoint.replaceEntries(isReplaced, replacement)
 	}
 	return &next
 }

@@ -53,6 +53,9 @@ func (s *State) GetFootprint() Footprint {
 		for _, checkpoint := range group.Checkpoints {
 			if checkpoint.Fold != nil {
 				f.TaskBytes += 2 * (f.modelBytes + 3*f.signatureBytes)
+				if checkpoint.Fold.Checkpoint != nil {
+					f.TaskBytes += f.modelBytes + 2*f.signatureBytes
+				}
 			}
 		}
 	}

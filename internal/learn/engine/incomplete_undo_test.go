@@ -8,7 +8,6 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/testutil/require"
-	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 var languageCentroid, dialectCentroid = []float32{10, 0}, []float32{10, 8}
@@ -76,8 +75,27 @@ func TestRollbackPinsNoRedundantSeed(t *testing.T) {
 	require.True(t, !isPinned, "a seed that the reviewer found redundant returns pinned")
 }
 
-func TestGroupThatARollbackReturnsCanBeRolledBack(t *testing.T) {
-	c, _, mergeVersion := newMergedDialect(t)
-	returned := c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: mergeVersion})[1].Child
-	require.True(xfail.Mark(t), len(c.Groups[returned].Checkpoints) > 0, "the returned group has no checkpoint")
+func TestGroupThatReturnsFromAMergeCanBeRolledBack(t *testing.T) {
+	for name, undoMerge := range map[string]func(c *routedTraining) (returned uint64){
+		"rollback": func(c *routedTraining) uint64 {
+			checkpoints := c.Groups[1].Checkpoints
+			return c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: checkpoints[len(checkpoints)-1].Version})[1].Child
+		},
+		"split": func(c *routedTraining) uint64 { return c.splitDialect().Child },
+	} {
+		c, group := newTrainedGroups(t, languageCentroid, dialectCentroid), uint64(2)
+		target, withdrawn := c.Groups[group].Checkpoints[0], []registry.ID{}
+		for range 2 {
+			c.releaseModel(group)
+			withdrawn = append(withdrawn, c.Groups[group].Head.ID)
+			c.applyOperation(api.Operation{Type: api.EventMerge, Group: group, Successor: 1})
+			group = undoMerge(c)
+		}
+		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: target.Version})
+		head := c.Groups[group].Head.ID
+		require.True(t, head == target.Entry.ID && !c.isWithdrawn(head), "%s: the head is %v, expected %v", name, head, target.Entry.ID)
+		for _, id := range withdrawn {
+			require.True(t, c.isWithdrawn(id) && c.Pool.IsModelDiscarded(id.Group, id.Version), "%s: entry %v stays deployed", name, id)
+		}
+	}
 }

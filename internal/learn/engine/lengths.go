@@ -77,6 +77,9 @@ func (c *lengthChecker) checkGroup(group *Group) {
 			c.checkEntry(checkpoint.Fold.Entry)
 			c.checkSavedSeed(&checkpoint.Fold.Seed)
 			c.checkSavedSeed(checkpoint.Fold.Successor)
+			if lasting := checkpoint.Fold.Checkpoint; lasting != nil {
+				c.checkEntry(lasting.Entry)
+			}
 		}
 	}
 }

@@ -246,6 +246,9 @@ func (c *Checkpoint) listVectors() []Vector {
 	if c.Fold.Successor != nil {
 		vectors = append(vectors, c.Fold.Successor.Centroid)
 	}
+	if c.Fold.Checkpoint != nil {
+		vectors = append(vectors, c.Fold.Checkpoint.listVectors()...)
+	}
 	return vectors
 }
 

@@ -32,6 +32,8 @@ type registryHistory struct {
 	origins map[uint64][]registry.ID
 	// separatedChildren has the child of the split that has undone the fold of each group.
 	separatedChildren map[uint64]uint64
+	// returns has, for each group that has undone a fold, the folded group and the version.
+	returns map[uint64][2]uint64
 	// voteDifferences has, by group and trial, each vote's loss at each point minus that of its offer.
 	voteDifferences map[[2]uint64][][]float32
 	// eventCounts shows that the histories reach each case of the properties.
@@ -62,7 +64,7 @@ func TestRandomHistoriesKeepTheInvariantsOfTheRegistry(t *testing.T) {
 	t.Log(eventCounts)
 	for _, name := range []string{
 		"superseded", "trial with another offer", "child of another entry", "restored group", "shared withdrawal", "barred offer",
-		"paused follower", "kept inherited model",
+		"paused follower", "kept inherited model", "checkpoint of a returned group",
 	} {
 		require.True(t, eventCounts[name] > 0, "no history has the case %q", name)
 	}
@@ -72,7 +74,7 @@ func newRegistryHistory(t *testing.T, randomSeed uint64, eventCounts map[string]
 	h := &registryHistory{
 		routedTraining: newRoutedTraining(t, []float32{10, 0}, []float32{10, 2}, []float32{0, 10}, []float32{-10, 0}),
 		entries:        map[registry.ID]*registry.Entry{}, withdrawn: map[registry.ID]bool{},
-		origins: map[uint64][]registry.ID{}, separatedChildren: map[uint64]uint64{},
+		origins: map[uint64][]registry.ID{}, separatedChildren: map[uint64]uint64{}, returns: map[uint64][2]uint64{},
 		voteDifferences: map[[2]uint64][][]float32{}, eventCounts: eventCounts,
 	}
 	h.random = rand.New(rand.NewPCG(randomSeed, 1))
@@ -179,7 +181,9 @@ func (h *registryHistory) checkEntriesAreImmutable() {
 		entries := group.ListEntries()
 		for _, checkpoint := range group.Checkpoints {
 			if entries = append(entries, checkpoint.Entry); checkpoint.Fold != nil {
-				entries = append(entries, checkpoint.Fold.Entry)
+				if entries = append(entries, checkpoint.Fold.Entry); checkpoint.Fold.Checkpoint != nil {
+					entries = append(entries, checkpoint.Fold.Checkpoint.Entry)
+				}
 			}
 		}
 		for _, entry := range entries {
@@ -267,6 +271,11 @@ func (h *registryHistory) applyRandomEdit() {
 		h.recordOrigins(before)
 		h.checkPausedOffers(before, map[api.EventType]uint64{api.EventApprove: operation.Group}[operation.Type])
 	}
+	for _, event := range events {
+		if event.RestoredGroup != 0 {
+			h.returns[event.Child] = [2]uint64{event.RestoredGroup, h.Version}
+		}
+	}
 	switch operation.Type {
 	case api.EventSplit:
 		h.separatedChildren[events[0].RestoredGroup] = events[0].Child
@@ -298,9 +307,15 @@ func (h *registryHistory) checkRollback(before *State, operation api.Operation, 
 	checkpoints := before.Groups[operation.Group].Checkpoints
 	checkpoints = checkpoints[slices.IndexFunc(checkpoints, func(checkpoint *Checkpoint) bool { return checkpoint.Version == operation.Version }):]
 	restored := checkpoints[0].Entry.ID
+	// A checkpoint from before the group's return is that of the group that it continues.
+	groups := []uint64{operation.Group}
+	for last := h.returns[operation.Group]; checkpoints[0].Fold == nil && last[0] != 0 && operation.Version <= last[1]; last = h.returns[last[0]] {
+		groups = append(groups, last[0])
+		h.eventCounts["checkpoint of a returned group"]++
+	}
 	var isWithdrawn func(id registry.ID) bool
 	isWithdrawn = func(id registry.ID) bool {
-		return id.Group == operation.Group && (restored.Group != id.Group || restored.Precedes(id)) ||
+		return slices.Contains(groups, id.Group) && (restored.Group != id.Group || restored.Precedes(id)) ||
 			before.Groups[id.Group] == nil && slices.ContainsFunc(h.origins[id.Group], isWithdrawn)
 	}
 	for id := range h.entries {

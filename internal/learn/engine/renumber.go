@@ -58,6 +58,11 @@ func (s *State) Renumber(newIDs map[uint64]uint64, version uint64, taskTime floa
 			}
 			fold := new(*checkpoint.Fold)
 			checkpoint.Fold, entries, savedSeeds = fold, append(entries, &fold.Entry), append(savedSeeds, &fold.Seed)
+			if fold.Checkpoint != nil {
+				fold.Checkpoint = new(*fold.Checkpoint)
+				fold.Checkpoint.TaskTime += elapsedSeconds
+				entries = append(entries, &fold.Checkpoint.Entry)
+			}
 			if fold.Successor != nil {
 				fold.Successor = new(*fold.Successor)
 				savedSeeds = append(savedSeeds, fold.Successor)

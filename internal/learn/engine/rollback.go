@@ -31,7 +31,7 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	draft, evidence := NewEditor(&e.state), fmt.Appendf(nil, `{"checkpoint_version":%d,"entry":%q}`, version, target.Entry.ID)
 	draft.repointGroup(id, target.Entry, firstDiscardedVersion, target.ServedMass)
 	events := []Event{{Type: api.EventRollback, ByOperator: true, Group: id, Evidence: evidence}}
-	otherRollbacks := draft.withdrawEntries(id, target.Entry)
+	otherRollbacks := draft.withdrawEntries(id, target.FormerGroups, target.Entry)
 	draft.state.Groups[id].Checkpoints = slices.Clone(checkpoints[:keptCount])
 	restorations, err := draft.restoreFoldedGroups(ctx, id, checkpoints[index:])
 	if err != nil {
@@ -92,7 +92,7 @@ func (e *Editor) restoreFoldedGroups(ctx context.Context, id uint64, checkpoints
 		e.replacePool(e.state.Pool.RestoreGroup(folded, successor, e.state.NextSeedID))
 		e.state.Groups[folded.ID] = &Group{
 			Head: head, Vectors: newVectors(head.Model), Check: e.state.Groups[id].Check.Restart(version),
-			CreatedVersion: version, ReleasedVersion: version,
+			CreatedVersion: version, ReleasedVersion: version, Checkpoints: e.state.listReturnedCheckpoints(checkpoint.Fold, head),
 		}
 		e.state.Groups[folded.ID].setPausedEntry(head.ID)
 		events = append(events, Event{
@@ -103,12 +103,19 @@ func (e *Editor) restoreFoldedGroups(ctx context.Context, id uint64, checkpoints
 	return events, nil
 }
 
-// withdrawEntries removes the entries that the group id has published after restored, and all those of the ended groups that started from one.
+// withdrawEntries removes the entries that the group id and formerGroups have published after restored, and all those of the ended groups that started from one.
 // Each head and each checkpoint that is one of them points to restored instead. A live group with such a head loses all its own IDs too,
 // since its devices have trained from that head. The versions in which a child served one are discarded.
 // It returns the rollbacks of the live ones.
-func (e *Editor) withdrawEntries(id uint64, restored *registry.Entry) (events []Event) {
-	withdrawals := e.listWithdrawals(id, restored)
+func (e *Editor) withdrawEntries(id uint64, formerGroups []uint64, restored *registry.Entry) (events []Event) {
+	var ownWithdrawals []registry.Withdrawal
+	for _, group := range append(slices.Clip(formerGroups), id) {
+		ownWithdrawals = append(ownWithdrawals, e.newWithdrawal(group, restored))
+	}
+	for _, group := range formerGroups {
+		e.replacePool(e.state.Pool.DiscardVersions(id, group, e.state.Version))
+	}
+	withdrawals := e.listWithdrawals(ownWithdrawals, restored)
 	isWithdrawnID := func(entryID registry.ID) bool { return containsID(withdrawals, entryID) }
 	isWithdrawn := func(entry *registry.Entry) bool { return isWithdrawnID(entry.ID) }
 	for _, seed := range e.state.Pool.ListGroups() {
@@ -140,13 +147,13 @@ func (e *Editor) withdrawEntries(id uint64, restored *registry.Entry) (events []
 		})
 		e.state.Groups[seed.ID] = group
 	}
-	e.state.Groups[id].addWithdrawals(withdrawals[0])
+	e.state.Groups[id].addWithdrawals(ownWithdrawals...)
 	return events
 }
 
-// listWithdrawals returns that of the rollback of the group id to restored, followed by those of the ended groups that descend from its entries.
-func (e *Editor) listWithdrawals(id uint64, restored *registry.Entry) []registry.Withdrawal {
-	withdrawals := []registry.Withdrawal{e.newWithdrawal(id, restored)}
+// listWithdrawals returns those of a rollback to restored, followed by those of the ended groups that descend from their entries.
+func (e *Editor) listWithdrawals(ownWithdrawals []registry.Withdrawal, restored *registry.Entry) []registry.Withdrawal {
+	withdrawals := slices.Clone(ownWithdrawals)
 	for index := 0; index < len(withdrawals); index++ {
 		for _, seed := range e.state.Pool.ListGroups() {
 			for _, child := range e.state.Groups[seed.ID].Check.FoldedChildren {

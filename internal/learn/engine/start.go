@@ -32,6 +32,7 @@ func (e *Editor) addChild(ctx context.Context, change grouping.Change, undone *F
 		offer = undone.Entry
 	}
 	child.Check.KeepsInheritedModel = e.state.hasPublishersFormerClients(change.Child, loaded.GetAnchor(offer.ID), offer.ID.Group)
+	child.Checkpoints = e.state.listReturnedCheckpoints(undone, offer)
 	inheritedMass := e.state.getTrainedMass(change.Group)
 	e.editSeed(change.Child, func(state *grouping.SeedState) {
 		if offer.ID != parent.Head.ID {

@@ -216,6 +216,32 @@ func TestRollbackOfMergeRestoresBothModels(t *testing.T) {
 	})
 }
 
+func TestCheckpointOfMergedGroupOutlastsCollectionAndRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLargeModelCluster(t)
+		successor := c.releaseModel()
+		c.community = 1
+		var group uint64
+		for range 5 {
+			group = c.releaseModel()
+			require.Value(c.getCoordinator(1).Ledger.AdvanceTime(c.ctx, 24*time.Hour))
+		}
+		oldest := c.listCheckpoints(group)[0].Entry
+		require.True(t, !oldest.ID.IsInitial(), "the oldest checkpoint is the initial model")
+		expected := require.Value(oldest.Model.ReadValues(c.ctx))
+		merge := c.applyOperation(api.Operation{Type: api.EventMerge, Group: group, Successor: successor})
+		c.collectGarbage()
+		require.Value(c.tryReplace(c.writeBackupBytes(), nil))
+		rollback := c.applyOperation(api.Operation{Type: api.EventRollback, Group: successor, Version: merge.Version})
+		group = require.Value(c.getCoordinator(1).ListEvents(c.ctx, api.EventQuery{After: rollback.Sequence})).Events[0].Child
+		checkpoints := c.listCheckpoints(group)
+		require.True(t, len(checkpoints) == 1 && !slices.Equal(c.readServedModel(group), expected),
+			"the returned group has the checkpoints %v, or not its last model", checkpoints)
+		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: checkpoints[0].Version})
+		require.True(t, slices.Equal(c.readServedModel(group), expected), "the rollback does not return the model of the oldest checkpoint")
+	})
+}
+
 // Any 4 of the 8 fragments give a checkpoint, so the 2 nodes that remain have it only if it was copied before the voters changed.
 func TestCheckpointSurvivesAMinorityLossAfterRemovals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

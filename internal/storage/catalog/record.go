@@ -105,20 +105,28 @@ func (s *Store) decodeGroup(record *ledgerpb.Seed, checkState *check.State) *eng
 	group.Vectors[engine.CandidateModel] = group.Head.Model
 	s.decodeVectors(record, group.Vectors)
 	for _, stored := range record.Checkpoints {
-		checkpoint := &engine.Checkpoint{
-			Version: stored.Version, TaskTime: ConvertToSeconds(stored.TaskTimeMilliseconds), ServedMass: stored.ServedMass,
-			Entry: s.decodeEntry(blobVector{store: s, digest: stored.ServedModel}, stored.Entry),
-		}
-		if stored.Merged != nil {
-			entry := s.decodeEntry(blobVector{store: s, digest: stored.Merged.ServedModel}, stored.Merged.Head)
-			checkpoint.Fold = &engine.Fold{Seed: s.decodeSavedSeed(stored.Merged), Entry: entry}
-			if stored.Successor != nil {
-				checkpoint.Fold.Successor = new(s.decodeSavedSeed(stored.Successor))
-			}
-		}
-		group.Checkpoints = append(group.Checkpoints, checkpoint)
+		group.Checkpoints = append(group.Checkpoints, s.decodeCheckpoint(stored))
 	}
 	return group
+}
+
+func (s *Store) decodeCheckpoint(stored *ledgerpb.Checkpoint) *engine.Checkpoint {
+	checkpoint := &engine.Checkpoint{
+		Version: stored.Version, TaskTime: ConvertToSeconds(stored.TaskTimeMilliseconds), ServedMass: stored.ServedMass,
+		Entry: s.decodeEntry(blobVector{store: s, digest: stored.ServedModel}, stored.Entry), FormerGroups: stored.FormerGroups,
+	}
+	if merged := stored.Merged; merged != nil {
+		entry := s.decodeEntry(blobVector{store: s, digest: merged.ServedModel}, merged.Head)
+		checkpoint.Fold = &engine.Fold{Seed: s.decodeSavedSeed(merged), Entry: entry}
+		if stored.Successor != nil {
+			checkpoint.Fold.Successor = new(s.decodeSavedSeed(stored.Successor))
+		}
+		// The seed that an earlier format has saved can have other checkpoints.
+		if len(merged.Checkpoints) == 1 && len(merged.Checkpoints[0].FormerGroups) > 0 {
+			checkpoint.Fold.Checkpoint = s.decodeCheckpoint(merged.Checkpoints[0])
+		}
+	}
+	return checkpoint
 }
 
 // AddSeed returns the record of a seed and its group, which is nil for a spare, and adds the vectors that the engine computed.
@@ -198,18 +206,25 @@ func (e *recordEncoder) encodeGroup(ctx context.Context, record *ledgerpb.Seed, 
 		}
 	}
 	for _, checkpoint := range group.Checkpoints {
-		stored := &ledgerpb.Checkpoint{
-			Version: checkpoint.Version, TaskTimeMilliseconds: uint64(math.Round(1000 * checkpoint.TaskTime)),
-			ServedMass: checkpoint.ServedMass,
-		}
-		stored.ServedModel, stored.Entry = e.encodeEntry("checkpoint", checkpoint.Entry)
-		if fold := checkpoint.Fold; fold != nil {
-			stored.Merged = e.encodeSavedSeed(fold.Seed)
-			stored.Merged.ServedModel, stored.Merged.Head = e.encodeEntry("checkpoint", fold.Entry)
-			if fold.Successor != nil {
-				stored.Successor = e.encodeSavedSeed(*fold.Successor)
-			}
-		}
-		record.Checkpoints = append(record.Checkpoints, stored)
+		record.Checkpoints = append(record.Checkpoints, e.encodeCheckpoint(checkpoint))
 	}
+}
+
+func (e *recordEncoder) encodeCheckpoint(checkpoint *engine.Checkpoint) *ledgerpb.Checkpoint {
+	stored := &ledgerpb.Checkpoint{
+		Version: checkpoint.Version, TaskTimeMilliseconds: uint64(math.Round(1000 * checkpoint.TaskTime)),
+		ServedMass: checkpoint.ServedMass, FormerGroups: checkpoint.FormerGroups,
+	}
+	stored.ServedModel, stored.Entry = e.encodeEntry("checkpoint", checkpoint.Entry)
+	if fold := checkpoint.Fold; fold != nil {
+		stored.Merged = e.encodeSavedSeed(fold.Seed)
+		stored.Merged.ServedModel, stored.Merged.Head = e.encodeEntry("checkpoint", fold.Entry)
+		if fold.Successor != nil {
+			stored.Successor = e.encodeSavedSeed(*fold.Successor)
+		}
+		if fold.Checkpoint != nil {
+			stored.Merged.Checkpoints = []*ledgerpb.Checkpoint{e.encodeCheckpoint(fold.Checkpoint)}
+		}
+	}
+	return stored
 }

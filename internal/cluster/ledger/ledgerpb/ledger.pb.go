@@ -4679,7 +4679,9 @@ type Checkpoint struct {
 	// The released mass that served_model holds, if it lagged behind the candidate.
 	ServedMass *float64 `protobuf:"fixed64,7,opt,name=served_mass,json=servedMass,proto3,oneof" json:"served_mass,omitempty"`
 	// The entry of served_model.
-	Entry         *Entry `protobuf:"bytes,8,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry *Entry `protobuf:"bytes,8,opt,name=entry,proto3" json:"entry,omitempty"`
+	// From format 6 on: engine.Checkpoint.FormerGroups. The one checkpoint of merged has them too.
+	FormerGroups  []uint64 `protobuf:"varint,140,rep,packed,name=former_groups,json=formerGroups,proto3" json:"former_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4759,6 +4761,13 @@ func (x *Checkpoint) GetServedMass() float64 {
 func (x *Checkpoint) GetEntry() *Entry {
 	if x != nil {
 		return x.Entry
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetFormerGroups() []uint64 {
+	if x != nil {
+		return x.FormerGroups
 	}
 	return nil
 }
@@ -5464,7 +5473,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x04R\x06length\"\xc1\x02\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\"\xe7\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
@@ -5474,7 +5483,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tsuccessor\x18\x05 \x01(\v2\x11.acfl.ledger.SeedR\tsuccessor\x12$\n" +
 	"\vserved_mass\x18\a \x01(\x01H\x00R\n" +
 	"servedMass\x88\x01\x01\x12(\n" +
-	"\x05entry\x18\b \x01(\v2\x12.acfl.ledger.EntryR\x05entryB\x0e\n" +
+	"\x05entry\x18\b \x01(\v2\x12.acfl.ledger.EntryR\x05entry\x12$\n" +
+	"\rformer_groups\x18\x8c\x01 \x03(\x04R\fformerGroupsB\x0e\n" +
 	"\f_served_massJ\x04\b\x06\x10\a\"\xfa\x02\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
