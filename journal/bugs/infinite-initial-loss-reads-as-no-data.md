@@ -1,6 +1,6 @@
 # A loss that is not finite at the initial model disabled the device rule
 
-**Found by** the independent tester `devices` (a model), by reading. Release 0.4.0 has it too.
+**Found by** the independent tester `devices` (a model), by reading, and shown by the tester `runtimes` (a model) with `infinite_initial_loss_skips_device_rule.py`. Release 0.4.0 has it too.
 
 **Symptom.** With such a loss, as from the logarithm of a zero probability, `select_model` replaced a good model by the first published one, unchecked, in all four libraries. So did a Java round for a NaN.
 
