@@ -22,7 +22,8 @@ class _Type(NamedTuple):
 
 
 _COUNT_TYPE = _Type(TensorProto.INT64, 1)
-_COUNT_NAMES = ("nonzero_count", "loss_count")
+# "number_count" is "nonzero_count" without the losses that are NaN.
+_COUNT_NAMES = ("nonzero_count", "number_count", "loss_count")
 
 
 def assemble_graph(models: Mapping[Mode, ir.Model], parameter_names: Collection[str]) -> bytes:
@@ -81,7 +82,7 @@ def _count_examples(
     """Return the nodes that compute example_count by the rule of _torch_losses.compute_losses."""
     value = numpy_helper.from_array(np.array([CONSTANT_PARAMETER_VALUE], np.float32))
     constants = {name: f"constant/{name}" for name in parameter_names}
-    recount = _create_branch(loss, "recount", {"nonzero_count": _COUNT_TYPE}, constants)
+    recount = _create_branch(loss, "recount", {"number_count": _COUNT_TYPE}, constants)
     nodes = []
     for name, constant in constants.items():
         nodes.append(helper.make_node("Shape", [name], [f"shape/{name}"]))
@@ -95,7 +96,7 @@ def _count_examples(
     identity = helper.make_node("Identity", ["loss_count"], ["full_count"])
     full = _create_graph("full", [identity], {"full_count": _COUNT_TYPE})
     return [
-        helper.make_node("Less", _COUNT_NAMES, ["has_zero_loss"]),
+        helper.make_node("Less", ["nonzero_count", "loss_count"], ["has_zero_loss"]),
         _create_if("has_zero_loss", ["example_count"], padded, full),
     ]
 

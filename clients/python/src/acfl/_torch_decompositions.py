@@ -84,12 +84,17 @@ def _compute_select_gradient(
 def _put_values(
     tensor: Tensor, indices: Sequence[Tensor | None], values: Tensor, is_added: bool = False
 ) -> Any:
-    """Rewrite the backward pass of tensor[index], where index is a mask or has integers."""
-    if not is_added or len(indices) != 1 or (index := indices[0]) is None:
+    """Rewrite tensor[mask] = rows, and the backward pass of tensor[mask] and tensor[integers]."""
+    if len(indices) != 1 or (index := indices[0]) is None:
         return NotImplemented
-    if index.dtype == torch.bool:
-        rows = tensor.flatten(0, index.ndim - 1)
-        return _add_rows(rows, index.flatten().nonzero()[:, 0], values).view_as(tensor)
+    # The default handles one value for all selected rows.
+    if index.dtype == torch.bool and (is_added or values.ndim > tensor.ndim - index.ndim):
+        rows, mask = tensor.flatten(0, index.ndim - 1), index.flatten()
+        if not is_added:
+            rows = rows.masked_fill(mask.reshape(-1, *[1] * (rows.ndim - 1)), 0)
+        return _add_rows(rows, mask.nonzero()[:, 0], values).view_as(tensor)
+    if not is_added:
+        return NotImplemented
     return _add_rows(tensor, torch.where(index < 0, index + tensor.shape[0], index), values)
 
 

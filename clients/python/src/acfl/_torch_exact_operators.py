@@ -5,7 +5,7 @@ Sign, Clip, Min and Max can compare only 32 bits. ONNX also accepts a negative i
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -18,6 +18,7 @@ Rewrites = dict[Any, Callable[..., Any]]
 
 # No axis is this long, so a runtime refuses the index.
 _INVALID_INDEX = 2**31 - 1
+_MAX_POOL_OPERATORS = (aten.max_pool2d_with_indices, aten.max_pool3d_with_indices)
 
 
 def get_exact_rewrites() -> Rewrites:
@@ -31,6 +32,11 @@ def get_exact_rewrites() -> Rewrites:
         aten.logaddexp2: lambda x, y: (
             _compute_logaddexp(x * math.log(2), y * math.log(2)) / math.log(2)
         ),
+        aten.atan2: _compute_atan2,
+        # ONNX Runtime replaces a normalization that is written with Pow by its own, which cancels.
+        aten.pow: _square_by_product,
+        aten.native_layer_norm: _compute_layer_norm,
+        **{packet: partial(_pool_without_fusion, packet) for packet in _MAX_POOL_OPERATORS},
         aten.binary_cross_entropy: _compute_binary_cross_entropy,
         aten.binary_cross_entropy_with_logits: torch._decomp.decomposition_table[
             aten.binary_cross_entropy_with_logits.default
@@ -84,6 +90,30 @@ def _compute_logaddexp(x: Tensor, y: Tensor) -> Tensor:
     # The difference of two equal infinities is NaN.
     distance = torch.where(x == y, 0.0, (x - y).abs())
     return torch.maximum(x, y) + _compute_log1p((-distance).exp())
+
+
+def _compute_atan2(y: Tensor, x: Tensor) -> Tensor:
+    # The reciprocal shows the sign of a zero.
+    is_below, is_left = ((item < 0) | (1 / item.float() < 0) for item in (y, x))
+    angle = torch.where(y == 0, 0.0, (y / x).atan())
+    return torch.where(is_left, angle + torch.where(is_below, -math.pi, math.pi), angle)
+
+
+def _square_by_product(x: Any, exponent: Any) -> Any:
+    is_square = isinstance(exponent, int | float) and exponent == 2
+    return x * x if is_square and x.is_floating_point() else NotImplemented
+
+
+def _compute_layer_norm(x: Tensor, shape: Sequence[int], *arguments: Any) -> tuple[Tensor, ...]:
+    """Center x first. ONNX Runtime's variance is a difference of squares, which cancels."""
+    offset = x.mean(list(range(-len(shape), 0)), keepdim=True)
+    result, mean, inverse_deviation = aten.native_layer_norm(x - offset, shape, *arguments)
+    return result, mean + offset, inverse_deviation
+
+
+def _pool_without_fusion(packet: Any, x: Tensor, *arguments: Any, **options: Any) -> Any:
+    """ONNX Runtime merges a preceding padding of zeros into MaxPool, which pads with -inf."""
+    return packet(x.neg().neg(), *arguments, **options)
 
 
 def _compute_binary_cross_entropy(x: Tensor, target: Tensor, *arguments: Any) -> Any:
@@ -192,4 +222,6 @@ def _refuse_negative_target(
     packet: Any, x: Tensor, target: Tensor, weight: Any, reduction: int, ignore_index: int
 ) -> Any:
     is_valid = ((target >= 0) & (target < x.shape[min(1, x.ndim - 1)])) | (target == ignore_index)
-    return packet(x, require_all(is_valid, target), weight, reduction, ignore_index)
+    # The exporter's total weight, by which the backward pass of a mean divides, is wrong.
+    compute_loss = torch._decomp.decomposition_table[packet.default] if reduction else packet
+    return compute_loss(x, require_all(is_valid, target), weight, reduction, ignore_index)

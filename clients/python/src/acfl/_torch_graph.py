@@ -73,9 +73,10 @@ def export_graph(
                 functions[Mode.METRICS] = passes.compute_metrics
             # Tracing specializes an axis of size 1.
             inputs = passes.create_inputs(max(2, passes.row_count))
-            models, row_counts = {}, {passes.row_count, 1, passes.row_count + 1}
+            models, row_counts = {}, {1, 2, 3, passes.row_count, passes.row_count + 1}
             for mode, function in functions.items():
-                models[mode], boundary_row_counts = convert_function(function, inputs)
+                models[mode], boundary_row_counts, constants = convert_function(function, inputs)
+                passes.check_independence(constants)
                 row_counts |= boundary_row_counts
             content = assemble_graph(models, passes.parameter_names)
             _check_graph(Graph(content, thread_count=1), passes, functions, sorted(row_counts))
@@ -111,6 +112,21 @@ class _Passes(torch.nn.Module):
         self.trainable_names = [name for name, item in self._tensors.items() if item.requires_grad]
         if not self.trainable_names:
             raise ValueError("module has no parameter with requires_grad")
+        if names := [name for name, tensor in state.items() if tensor._backward_hooks]:
+            raise ValueError(f"a graph cannot run the gradient hooks of {names}; remove them")
+
+    def check_independence(self, constants: Sequence[torch.Tensor]) -> None:
+        """Raise ValueError if an input of the graph shares memory with another, or a constant."""
+        tensors = [(name.removeprefix(TENSOR_PREFIX), item) for name, item in self._tensors.items()]
+        ranges = [(name, _get_memory_range(item)) for name, item in tensors]
+        ranges += [("a list, a closure or a view", _get_memory_range(item)) for item in constants]
+        for index, (name, memory) in enumerate(ranges[: len(tensors)]):
+            for other_name, other in ranges[index + 1 :]:
+                if max(memory.start, other.start) < min(memory.stop, other.stop):
+                    raise ValueError(
+                        f"the tensor {name!r} is also used through {other_name}, which a graph "
+                        "would not update with it; read it from the module in each call"
+                    )
 
     def create_inputs(self, row_count: int) -> Tensors:
         """Return the module's tensors, and a batch of row_count rows of the example batch."""
@@ -123,6 +139,7 @@ class _Passes(torch.nn.Module):
         return {
             "loss_sum": losses.float().sum().reshape(1),
             "nonzero_count": (losses != 0).long().sum().reshape(1),
+            "number_count": (losses.abs() > 0).long().sum().reshape(1),
             "loss_count": torch.ones_like(losses, dtype=torch.int64).sum().reshape(1),
         }
 
@@ -192,6 +209,12 @@ def _is_weight(tensor: torch.Tensor) -> bool:
     return isinstance(tensor, torch.nn.Parameter) and tensor.is_floating_point()
 
 
+def _get_memory_range(tensor: torch.Tensor) -> range:
+    sizes = zip(tensor.shape, tensor.stride(), strict=True)
+    span = 1 + sum((size - 1) * stride for size, stride in sizes) if tensor.numel() else 0
+    return range(tensor.data_ptr(), tensor.data_ptr() + span * tensor.element_size())
+
+
 def _count_rows(items: Mapping[str, Any]) -> int:
     for key, item in items.items():
         if not isinstance(item, torch.Tensor):
@@ -221,6 +244,16 @@ def _convert_tensor(tensor: torch.Tensor) -> torch.Tensor:
     return tensor.detach().to("cpu", dtype).contiguous()
 
 
+def _vary_input(name: str, tensor: torch.Tensor, generator: torch.Generator) -> torch.Tensor:
+    """Give a batch the signs, padding and masks that the example may lack."""
+    if not name.startswith(BATCH_PREFIX):
+        return tensor
+    is_changed = torch.rand(tensor.shape, generator=generator) < 0.5
+    if tensor.dtype == torch.bool:
+        return tensor ^ is_changed
+    return torch.where(is_changed, -tensor if tensor.is_floating_point() else 0, tensor)
+
+
 def _check_graph(
     graph: Graph,
     passes: _Passes,
@@ -229,15 +262,25 @@ def _check_graph(
 ) -> None:
     """Compare graph with PyTorch in each mode, also for row counts that were not traced."""
     generator = torch.Generator().manual_seed(0)
-    for row_count in row_counts:
+    cases = [(row_count, False) for row_count in row_counts] + [(passes.row_count + 1, True)]
+    for row_count, is_varied in cases:
         inputs = passes.create_inputs(row_count)
+        if is_varied:
+            inputs = {name: _vary_input(name, item, generator) for name, item in inputs.items()}
         # A tensor that starts at zero, as in LoRA, would hide an error in another's gradient.
         for name in passes.trainable_names:
             noise = torch.randn(inputs[name].shape, generator=generator)
             inputs[name] = inputs[name] + _CHECK_NOISE_SCALE * noise
         arrays = {name: tensor.numpy() for name, tensor in inputs.items()}
         for mode, function in functions.items():
-            expected = {name: tensor.numpy(force=True) for name, tensor in function(inputs).items()}
+            try:
+                expected = {name: item.numpy(force=True) for name, item in function(inputs).items()}
+            except (RuntimeError, ValueError, IndexError):
+                if is_varied:
+                    continue
+                raise
+            if is_varied and not all(np.isfinite(item).all() for item in expected.values()):
+                continue
             actual = graph.run_inputs(mode, arrays)
             for name in expected.keys() & actual.keys():
                 kind = name.partition(".")[0]

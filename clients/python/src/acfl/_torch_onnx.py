@@ -41,6 +41,8 @@ class Conversion(NamedTuple):
     model: ir.Model
     # Row counts around each constant that the traced code has compared the row count with.
     boundary_row_counts: set[int]
+    # The tensors that the traced code has read without receiving them as inputs.
+    constants: list[torch.Tensor]
 
 
 def convert_function(function: Callable[[Tensors], Tensors], inputs: Tensors) -> Conversion:
@@ -62,18 +64,23 @@ def convert_function(function: Callable[[Tensors], Tensors], inputs: Tensors) ->
         match = re.search(r"call_function\[target=(?:torch\.ops\.)?([^\]]+)", str(error))
         subject = f"the operator {match[1]}" if match else "an operator"
         raise ValueError(f"{subject} cannot be exported to ONNX; replace its layer") from error
-    return Conversion(model, _list_boundary_row_counts(traced.meta["shape_environment"]))
+    attributes = [
+        getattr(traced, str(node.target)) for node in traced.graph.find_nodes(op="get_attr")
+    ]
+    constants = [item for item in attributes if isinstance(item, torch.Tensor)]
+    return Conversion(model, _list_boundary_row_counts(traced.meta["shape_environment"]), constants)
 
 
 def _list_boundary_row_counts(environment: ShapeEnv) -> set[int]:
-    """Return the lowest row count that violates each assumption of a trace, near its constants."""
+    """Return the lowest row counts that violate each assumption of a trace, near its constants."""
     row_counts = set()
     for condition in {guard.expr for guard in environment.guards}:
         constants = {abs(int(item)) for item in condition.atoms() if item.is_Integer}
         for count in sorted({item + offset for item in {2, *constants} for offset in (-1, 0, 1)}):
             values = dict.fromkeys(condition.free_symbols, count)
             if 1 < count <= _MAX_CHECKED_ROW_COUNT and not condition.subs(values):
-                row_counts.add(count)
+                # A trace of x[:limit] assumes fewer than limit rows, but is still right for limit.
+                row_counts |= {count, count + 1}
                 break
     return row_counts
 

@@ -22,6 +22,8 @@ from acfl._torch_onnx import Tensors, convert_function, trace_function
 aten = torch.ops.aten
 
 _FLOAT_SCALES = (0.0, 1e-3, 1.0, 10.0, 30.0, 100.0, 1e4)
+# Values of the scale 1 around this mean reveal a variance that is a difference of squares.
+_FLOAT_OFFSET = 300.0
 _INTEGER_BIT_COUNTS = (1, 2, 8, 25, 31, 32, 33, 54, 63)
 # Draws of each scale repeat until they have this many values.
 _MIN_VALUE_COUNT = 64
@@ -179,14 +181,18 @@ def _draw_arguments(examples: Sequence[torch.Tensor]) -> Iterator[list[torch.Ten
     generator = torch.Generator().manual_seed(0)
     floats = [index for index, item in enumerate(examples) if item.is_floating_point()]
     integers = [index for index, item in enumerate(examples) if is_integer(item)]
-    cases: list[tuple[list[int], float]] = [(floats, scale) for scale in _FLOAT_SCALES if floats]
+    cases: list[tuple[list[int], float, Callable[[torch.Tensor], torch.Tensor]]] = []
+    if floats:
+        cases += [(floats, scale, torch.clone) for scale in _FLOAT_SCALES]
+        # Rounding gives ties, and zeros beside other values.
+        cases += [(floats, 1, lambda x: x.round() + 0), (floats, 1, lambda x: x + _FLOAT_OFFSET)]
     for indices in [[index] for index in integers] + [integers] * (len(integers) > 1):
-        cases += [(indices, 2**bit_count) for bit_count in _INTEGER_BIT_COUNTS]
-    for indices, scale in cases:
+        cases += [(indices, 2**bit_count, torch.clone) for bit_count in _INTEGER_BIT_COUNTS]
+    for indices, scale, transform in cases:
         value_count = max(examples[index].numel() for index in indices)
         for repetition in range(2 * math.ceil(_MIN_VALUE_COUNT / 2 / value_count)):
             yield [
-                _draw_tensor(item, scale, repetition % 2 == 0, generator)
+                transform(_draw_tensor(item, scale, repetition % 2 == 0, generator))
                 if index in indices
                 else item
                 for index, item in enumerate(examples)
