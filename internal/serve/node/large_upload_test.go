@@ -1,36 +1,38 @@
 package node
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/acfl/acfl/internal/storage/payload"
-	"github.com/acfl/acfl/internal/storage/segment"
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/client"
+	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-func TestUploadThatDoesNotFitRefusesNoSmallerOne(t *testing.T) {
-	runWithSmallDisks(t, func(c *smallDiskCluster) {
-		const spareBytes = 1 << 20
-		for id := range c.nodes {
-			c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetPublicationBytes()+spareBytes)
-		}
-		coordinator := c.getCoordinator(1)
-		view := coordinator.Ledger.GetView()
-		err := coordinator.Payloads.Replicate(c.ctx, payload.Key{Stamp: view.GetOpenEpoch()}, make([]byte, 2*spareBytes), view.Control.Voters)
-		require.ErrorContains(c, err, segment.ErrNoSpace.Error())
-		time.Sleep(time.Second)
-		for id := range c.nodes {
-			require.ErrorIs(c, c.getCoordinator(id).Payloads.CheckWritable(), segment.ErrNoSpace)
-		}
-
-		_, err = coordinator.AdmitUpload(c.ctx, "client0", 1)
-		require.NoError(c, err)
-		c.contributeUpdate(1, 0, 0)
-		time.Sleep(time.Minute)
-		for id := range c.nodes {
-			alarms := c.getCoordinator(id).GetStatus().Alarms
-			require.True(c, len(alarms) == 0, "node %d still has the alarms %q", id, alarms)
-		}
+// The body takes longer than a small request may, and than many intervals.
+func TestLargeUploadIsAcceptedOverSlowLinks(t *testing.T) {
+	const parameterCount, bytesPerSecond = 14 << 20, 10 << 20
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, testNodeCount)
+		c.configureNodes(func(o *Options) { o.EpochInterval, o.Grouping.InitialSeeds = 250*time.Millisecond, 1 })
+		c.formatNodes()
+		c.startNodes()
+		values := slices.Repeat([]float32{1}, parameterCount)
+		spec := client.TaskSpec{Parameters: client.Parameters{"w": values}, Options: api.TaskOptions{SignatureSize: testSignatureSize}}
+		var err error
+		c.task, _, err = c.getCoordinator(1).CreateTask(c.ctx, require.Value(client.EncodeTask(spec)))
+		require.NoError(t, err)
+		var builder tensor.Builder
+		builder.AddTensor(require.Value(tensor.Parse(encodeBody(0, -1))).Tensors[0])
+		builder.AddFloats("w", []int{parameterCount}, values, tensor.F32)
+		request := c.prepareUpload(1, 0, 0)
+		request.Body = builder.Encode()
+		c.network.LimitBandwidth([]string{"host1"}, []string{"host2", "host3"}, bytesPerSecond)
+		startTime := time.Now()
+		c.sendUpload(1, request)
+		require.True(t, time.Since(startTime) > 5*time.Second, "the upload took only %v", time.Since(startTime))
 	})
 }

@@ -21,7 +21,14 @@ const (
 	maxRequestsInFlight = 16
 	maxQueuedBytes      = 256 << 20
 	storeTimeout        = 10 * time.Second
+	// minReplicationBytesPerSecond of a payload need a link of 250 Mbit/s, since its fragments take up to three times its size.
+	minReplicationBytesPerSecond = 10 << 20
 )
+
+// EstimateReplicationDuration returns the time that Replicate needs for payloadBytes on a slow link.
+func EstimateReplicationDuration(payloadBytes int) time.Duration {
+	return time.Duration(1000*payloadBytes/minReplicationBytesPerSecond) * time.Millisecond
+}
 
 type nodeQueue struct {
 	transfers    []*transfer
@@ -151,12 +158,14 @@ func (q *nodeQueue) takeBatch(node uint64) (batch []*transfer) {
 func (s *sender) sendBatch(ctx context.Context, node uint64, queue *nodeQueue, batch []*transfer) {
 	headers := make([]byte, 0, len(batch)*erasure.HeaderBytes)
 	parts := make([][]byte, 0, 2*len(batch))
+	payloadBytes := 0
 	for _, t := range batch {
+		payloadBytes += t.encoding.DataBytes
 		shardIndex := t.GetShardIndex(node)
 		headers = t.encoding.AppendHeader(headers, shardIndex)
 		parts = append(parts, headers[len(headers)-erasure.HeaderBytes:], t.shards[shardIndex])
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.storeTimeout+EstimateReplicationDuration(payloadBytes))
 	defer cancel()
 	reply, err := s.selector.Call(ctx, node, parts...)
 	if err == nil && len(reply) != 8 {

@@ -1,0 +1,16 @@
+# A large update was never accepted over slow links
+
+**Found by** the independent tester `boundaries` (a model). Four idle nodes with links of 300 Mbit/s answered every `f32` update of the largest model with `outcome_unknown`. Release 0.4.0 did too.
+
+**Cause.** Three limits ignored the size: the request's 5 s, a store call's 10 s, and the rule that a payload is accepted within two epochs, which was 2 to 4 s.
+
+**Invariant.** Each limit on an upload's duration grows with its bytes.
+
+**Fix.** A request gets a second for each 4 MiB, up to 30 s. `payload.EstimateReplicationDuration`, at 10 MiB a second, extends the store call. The shortest epoch, which had applied only to requested seals and ended at 2.5 s, now applies to all, and covers an `f32` update.
+A later stamp for a large payload would have needed no longer epoch, but the ledger relies on no stamp exceeding its epoch. Delaying the seal only while such an upload runs would have needed a new message.
+
+**Cost.** With the default interval, an epoch lasts 2.5 s instead of 2 from 2.6 million parameters, and more from 6.6 million: 12.8 s for the largest model. A flush waits for that too.
+
+**Result.** The tester's script accepted no upload before, and now most, in 13 to 17 s each. One still failed, on a loaded machine, and the saturated node handed over its leadership.
+
+**Test.** `TestLargeUploadIsAcceptedOverSlowLinks` fails without either the longer request or the longer epoch. `TestTimeoutCoversTheReplicationOfALargeBody` holds the request's bounds.
