@@ -77,7 +77,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Replacing the base model](base-model.md)
 - [A group's size counts its clients](group-sizes.md)
 - [A drifting community's ID](continuation-of-a-drifting-group.md): a bounded wait. Its swap of IDs is *replaced*
-- [Two proposed fixes that lost, and a check of missed dialects](experiments-that-lost.md)
+- [Proposed fixes that lost, and a check of missed dialects](experiments-that-lost.md)
 
 ## Training and serving
 

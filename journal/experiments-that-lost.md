@@ -1,4 +1,4 @@
-# Two proposed fixes that lost, and a check of missed dialects
+# Proposed fixes that lost, and a check of missed dialects
 
 The independent reviewer `triage` (a model) proposed these experiments.
 
@@ -19,6 +19,18 @@ The second then ends worse than with no federation, so the moves stay, and so do
 Copies were held out together whenever they were at most an eighth of the cohort. `TestFourCopiesDoNotSplitCommunity` still failed, since the search also tests parts of 16 clients.
 Without that condition a community of identical clients could not be predicted from anyone. Thirty data sets of five clients each are the same signatures as thirty communities without noise,
 so only their losses tell them apart. The rule is unchanged.
+
+## A wider row limit (K29)
+
+Stale releases may widen the limit on a row's step 4 times. One run had gained 0.008 with 10 times. These are the mean gaps of nightly `languages`, with the learning code of `23c4aab8`:
+
+| Seed | 1 | 2 | 3 | 4 | 5 | Mean |
+|---|---|---|---|---|---|---|
+| 4 times | 0.1641 | 0.1526 | 0.1586 | 0.1552 | 0.1572 | 0.1575 |
+| 10 times | 0.1627 | 0.1546 | 0.1562 | 0.1540 | 0.1547 | 0.1564 |
+
+The gain is 0.001, with a standard error of 0.001, and [a wider row limit has never helped the LSTM](step-control.md#what-the-losses-may-control). It was not kept.
+The seeds alone span 0.012, so the 0.007 by which seed 1 was behind 0.3.1 (0.156, 0.157 and 0.155, as recorded) is within this workload's noise.
 
 ## A dialect without a group (K17)
 

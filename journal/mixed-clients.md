@@ -38,7 +38,26 @@ That is how an even client can deploy a model that is better than the initial on
 It was not built. The reply would have to name the second nearest entry, each device would download it, and all three libraries would change.
 The mean of two separately trained neural models may also be far worse than that of two factorized bigram models; that is unmeasured, and should come first.
 
-## Still open
+## Two prototypes
 
-The independent reviewer `triage` (a model) measured that the midpoint of the offer and the initial model beats local training for even mixtures (4.060 against 4.100, and 4.128 against 4.208).
-It needs a further stored model and its conformance cases in three libraries, and was not built. `TestClientThatMixesTwoCommunitiesBeatsLocalTraining` is the expected failure.
+Both were built in the simulator. The workloads have six generated languages of 100 clients, and some even mixtures of each of the 15 pairs. Each cell is one run, and gives the mixed clients' mean loss.
+
+- **Midpoint.** The device also evaluates the mean of the offer and the initial model. The independent reviewer `triage` (a model) proposed it.
+- **Pair.** If a signature lies over a quarter of the way from its centroid to the next, the node offers the mean of those two heads, beside the group's head.
+
+| Mixed clients of a pair | Groups | Local training | As it is | Midpoint | Pair |
+|---|---|---|---|---|---|
+| 2 | 7 | 4.100 | **4.245** | 4.062 | 3.953 |
+| 2, another data set | 7 | 4.213 | **4.293** | 4.134 | 4.049 |
+| 8 | 15 | 4.105 | 3.945 | 3.933 | 3.923 |
+| 24 | 22 | 4.117 | 3.728 | 3.723 | 3.747 |
+| The error in `TestClientThatMixesTwoCommunitiesBeatsLocalTraining` | | 0.30 | **0.68** | **0.50** | 0.05 |
+
+The other clients' loss changed by at most 0.0005. So the bug needs a mixture with too few clients for a group: with 8 of a pair, the present rules beat local training.
+
+Neither was kept, and the test stays an expected failure.
+
+- The midpoint does not pass it. It would cost every device one more evaluation and one more model in memory in each round, in three libraries.
+- The pair wins, but its model is no entry. It needs a download for each pair of heads in every encoding, running statistics, and a withdrawal when either parent is rolled back, while a device stores one entry ID. That is a new feature.
+
+A round that has held-out data and trains a local model already has that model as a candidate, so only devices without one are affected.
