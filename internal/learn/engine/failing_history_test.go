@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/acfl/acfl/internal/testutil/require"
@@ -18,16 +19,12 @@ func (r *errorRecorder) Errorf(format string, arguments ...any) {
 	r.messages = append(r.messages, fmt.Sprintf(format, arguments...))
 }
 
-// listViolations runs the history of TestRandomHistoriesKeepEveryGuarantee with randomSeed, up to its first violation.
-func listViolations(t *testing.T, randomSeed uint64, isFormat5 bool) []string {
-	h, recorder := newHistory(t, randomSeed), &errorRecorder{TB: t}
+// listViolations runs h as TestRandomHistoriesKeepEveryGuarantee does, up to its first violation.
+func listViolations(h *history) []string {
+	recorder := &errorRecorder{TB: h.t}
 	h.t = recorder
 	for epoch := 0; epoch < historyEpochCount && len(recorder.messages) == 0; epoch++ {
-		updates := h.drawUpdates()
-		for index := range updates {
-			updates[index].IsFormat5 = isFormat5
-		}
-		if h.runCheckedEpoch(updates); h.random.IntN(6) == 0 {
+		if h.runCheckedEpoch(h.drawUpdates()); h.random.IntN(6) == 0 {
 			h.applyRandomOperation()
 		}
 	}
@@ -35,11 +32,19 @@ func listViolations(t *testing.T, randomSeed uint64, isFormat5 bool) []string {
 }
 
 func TestPredictionDoesNotRaiseTheLossOfATinyGroup(t *testing.T) {
-	violations := listViolations(t, 57, false)
+	violations := listViolations(newHistory(t, 57))
 	require.True(t, len(violations) == 0, "%v", violations)
 }
 
+// The rounding step of the trained parameters is 1, which absorbs most of a release.
 func TestNoClientDominatesAReleaseOfADivergedModel(t *testing.T) {
-	violations := listViolations(t, 20, true)
+	const offset = 1e7
+	h := newHistory(t, 2)
+	for index := range h.optimum {
+		h.optimum[index] += offset
+		h.InitialModel.(Values)[index] += offset
+	}
+	violations := listViolations(h)
+	require.True(t, len(violations) == 0 || strings.Contains(violations[0], "of the change's squared norm"), "%v", violations)
 	require.True(xfail.Mark(t), len(violations) == 0, "%v", violations)
 }

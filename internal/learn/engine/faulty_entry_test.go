@@ -4,25 +4,43 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// No client reports losses, so no trial stops the faulty group's releases. Its entry covers the child, and the parent's does not.
-func TestChildOfHonestGroupDoesNotStartFromFaultyModel(t *testing.T) {
-	const faulty, parent = 1, 2
-	c := newTraining(t, []float32{10, 0}, []float32{10, -1})
-	initialError := c.measureError(parent)
+const faultyGroup, honestGroup = 1, 2
+
+// splitBesideFaultyGroup returns a child of honestGroup that only the entry of faultyGroup covers, and the error of the initial model.
+// No client reports losses, so no trial stops the faulty releases.
+func splitBesideFaultyGroup(t *testing.T) (c *training, child uint64, initialError float64) {
+	c = newTraining(t, []float32{10, 0}, []float32{10, -1})
+	initialError = c.measureError(honestGroup)
 	for range 20 {
-		updates := c.trainClients(10, faulty)
+		updates := c.trainClients(10, faultyGroup)
 		for index := range updates {
 			groupFaults["negated"](&updates[index])
 		}
-		c.runEpoch(append(updates, c.trainClients(10, parent)...))
+		c.runEpoch(append(updates, c.trainClients(10, honestGroup)...))
 	}
-	c.expectErrorBelow(parent, initialError)
-	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: parent}, []float32{10, -1}, []float32{10, 100})[0].Child
-	c.optima[child] = c.optima[parent]
-	childError := c.measureError(child)
-	require.True(xfail.Mark(t), childError <= initialError, "the child has the error %.3g, and the initial model %.3g", childError, initialError)
+	c.expectErrorBelow(honestGroup, initialError)
+	child = c.applyOperation(api.Operation{Type: api.EventSplit, Group: honestGroup}, []float32{10, -1}, []float32{10, 100})[0].Child
+	c.optima[child] = c.optima[honestGroup]
+	return c, child, initialError
+}
+
+func TestChildOfHonestGroupDoesNotStartFromFaultyModel(t *testing.T) {
+	c, child, initialError := splitBesideFaultyGroup(t)
+	for range 20 {
+		childError := c.measureError(child)
+		require.True(t, childError <= initialError, "the child has the error %.3g, and the initial model %.3g", childError, initialError)
+		c.runEpoch(c.trainClients(10, child))
+	}
+	c.expectErrorBelow(child, initialError/4)
+}
+
+func TestClientWithoutDeviceRuleIsNotOfferedFaultyModelOfAnotherGroup(t *testing.T) {
+	c, child, _ := splitBesideFaultyGroup(t)
+	offer := c.selectModel(child, registry.Client{Signature: []float32{10, 100}}).Offer
+	require.True(xfail.Mark(t), offer.ID.Group != faultyGroup, "the offer is the faulty entry %v", offer.ID)
 }

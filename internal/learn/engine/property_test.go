@@ -60,8 +60,8 @@ func TestRandomHistoriesKeepEveryGuarantee(t *testing.T) {
 	randomSeeds = append(randomSeeds, 212, 682, 163, 596)
 	// In this one, a folded buffer once blocked the releases of a damped successor.
 	randomSeeds = append(randomSeeds, 184)
-	// In this one, the child of an honest group starts from a faulty group's model.
-	randomSeeds = append(randomSeeds, 20)
+	// In these, the child of an honest group once started from a faulty group's model.
+	randomSeeds = append(randomSeeds, 20, 129)
 	for randomSeed := range *historyCount {
 		randomSeeds = append(randomSeeds, randomSeed)
 	}
@@ -242,10 +242,6 @@ func (h *history) applyRandomOperation() {
 		switch members := h.members[event.Group]; {
 		case event.Child != 0:
 			h.members[event.Child] = &membership{clients: h.addClients(drawChoice(h.random, 3, 12)), alterUpdate: members.alterUpdate, lowestLoss: math.Inf(1)}
-			// Only a faulty group's entry covers this child; see TestChildOfHonestGroupDoesNotStartFromFaultyModel.
-			if source := h.members[h.Groups[event.Child].Head.ID.Group]; members.alterUpdate == nil && source != nil && source.alterUpdate != nil {
-				h.members[event.Child].alterUpdate = func(*testUpdate) {}
-			}
 		case event.Successor != 0:
 			successor := h.members[event.Successor]
 			successor.clients, successor.lowestLoss = append(successor.clients, members.clients...), math.Inf(1)

@@ -280,8 +280,12 @@ func (h *registryHistory) applyRandomEdit() {
 	case api.EventSplit:
 		h.separatedChildren[events[0].RestoredGroup] = events[0].Child
 		loaded, childCentroid := require.Value(before.loadRegistry(h.t.Context())), h.Pool.GetSeed(events[0].Child).GetCentroid()
-		expectedHead := before.selectOffer(loaded, before.Groups[operation.Group].Head, registry.Client{Signature: childCentroid, Decides: true}).ID
-		actual := h.Groups[events[0].Child].Head.ID
+		parentHead := before.Groups[operation.Group].Head
+		offer := before.selectOffer(loaded, parentHead, registry.Client{Signature: childCentroid, Decides: true})
+		expectedHead, actual := offer.ID, h.Groups[events[0].Child].Head.ID
+		if !offer.IsChecked && before.Groups[offer.ID.Group] != nil && !slices.Contains([]uint64{operation.Group, parentHead.ID.Group}, offer.ID.Group) {
+			expectedHead = registry.ID{}
+		}
 		for _, checkpoint := range before.Groups[operation.Group].Checkpoints {
 			// The child of a split that undoes a fold can get the folded group's head back.
 			if fold := checkpoint.Fold; fold != nil && fold.Seed.ID == events[0].RestoredGroup && actual == fold.Entry.ID {
