@@ -318,6 +318,9 @@ paths:
             Acfl-Version: {$ref: "#/components/headers/Version"}
             ETag: {$ref: "#/components/headers/ETag"}
             Acfl-Model-Url: {$ref: "#/components/headers/ModelURL"}
+            Acfl-Public-Entry: {description: "The entry of the schema Head. The initial, working and candidate models have none", schema: {type: string}}
+            Acfl-Entry-Version: {description: The version of that Head, schema: {type: integer}}
+            Acfl-Contribution-Version: {description: The contribution_version of that Head, schema: {type: integer}}
           content:
             application/octet-stream: {}
             application/gzip: {}
@@ -705,6 +708,8 @@ components:
         application/json: {schema: {$ref: "#/components/schemas/Task"}}
     Receipt:
       description: The update is durable on a majority of nodes, and is applied exactly once
+      headers:
+        Acfl-Evaluate: {description: "The client should check in and report once more, without training", schema: {type: string, enum: ["1"]}}
       content:
         application/json: {schema: {$ref: "#/components/schemas/Receipt"}}
     Event:

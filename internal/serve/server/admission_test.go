@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -87,6 +88,12 @@ func TestTransferTimeoutDoesNotLimitTheCoordinator(t *testing.T) {
 		time.Sleep(1500 * time.Millisecond)
 		return api.Receipt{}, nil
 	}}, setShortTimeout, func(f *fixture) { f.requireReceipt(f.sendRequest(uploadTarget, newUpdateBody())) })
+}
+
+func TestLargestTransferTimeoutRefusesNoBody(t *testing.T) {
+	runOverEachProtocol(t, &fakeCoordinator{upload: func(api.UploadRequest) (api.Receipt, error) { return api.Receipt{}, nil }},
+		func(options *Options) { options.Limits.TransferTimeout.Duration = math.MaxInt64 },
+		func(f *fixture) { f.requireReceipt(f.sendRequest(uploadTarget, newUpdateBody())) })
 }
 
 type slowFlushCoordinator struct{ fakeCoordinator }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"path/filepath"
 	"reflect"
 	"regexp"
 	"slices"
@@ -113,6 +114,21 @@ func TestOpenAPISchemasMatchTheWireTypes(t *testing.T) {
 		slices.Sort(expected)
 		if actual := slices.Sorted(maps.Keys(schemas[wireType.Name()].Properties)); !slices.Equal(actual, expected) {
 			t.Errorf("schema %s has the properties %v, expected %v", wireType.Name(), actual, expected)
+		}
+	}
+}
+
+func TestOpenAPIDeclaresEveryHeader(t *testing.T) {
+	document := require.Value(os.ReadFile("../../../api/openapi.yaml"))
+	var source []byte
+	for _, path := range require.Value(filepath.Glob("../../../api/*.go")) {
+		source = append(source, require.Value(os.ReadFile(path))...)
+	}
+	constants := regexp.MustCompile(`Header\w+ += "(Acfl-[\w-]+)"`).FindAllSubmatch(source, -1)
+	require.True(t, len(constants) > 0, "the package api has no header constants")
+	for _, constant := range constants {
+		if name := string(constant[1]); !regexp.MustCompile("name: " + name + "[,\n]|  " + name + ":").Match(document) {
+			t.Errorf("openapi.yaml declares no header %s", name)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -74,7 +75,8 @@ func (e *exchange) computeDeadline(byteCount int64) time.Time {
 
 func computeTimeout(limits *config.Limits, byteCount int64) time.Duration {
 	seconds := float64(byteCount) / float64(limits.MinBytesPerSecond)
-	return limits.TransferTimeout.Duration + time.Duration(seconds*float64(time.Second))
+	// The sum must not overflow.
+	return min(limits.TransferTimeout.Duration, math.MaxInt64/2) + time.Duration(seconds*float64(time.Second))
 }
 
 func (e *exchange) WriteHeader(status int) {
