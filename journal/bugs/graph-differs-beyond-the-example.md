@@ -12,6 +12,7 @@
 | `x[:16]` failed, or was ignored, above 16 rows. `roll` was wrong for 2 rows | The trace assumes under 16 rows, and is still right for 16 | 2 and 3 rows, and one more than each boundary | None |
 | `x[mask] = rows` failed for any mask but the example's. Padding before a max pool became -inf | The whole graph ran only on the example | It also runs with other signs, zeros and masks | A scatter; a double negation |
 | The gradient of `cross_entropy` with the mean was wrong, which a small coefficient hid | The operator's second result was not compared | None new | PyTorch's decomposition |
+| `x.int().bool()` took 0.5 for true | The runtime merges two operators | None new | A comparison |
 | Padding counted as an example if its loss under constant parameters was NaN | The count was not compared | None new | The rule of `compute_losses` |
 
 **Failed attempt.** I took the slice for a fault of its backward pass, and rewrote that. The graph then ran, and was silently wrong: the forward pass had lost the slice too.

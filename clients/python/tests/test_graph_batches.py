@@ -60,6 +60,7 @@ CASES = {
     "atan2": (lambda module, x: module(torch.atan2(x, x.flip(1))), [0, -0.0, 0, 0, -2, -1]),
     "assignment": (assign_selection, [1, 0, 2, -1, 0, 3]),
     "mean_entropy": (add_mean_entropy, [1, 0, 2, -1, 0, 3]),
+    "casts": (lambda module, x: module(x) * x.int().bool(), [0.5, -0.5, 1, 0, 2, 0.9]),
     "pooling": (pool_after_padding, [-1, -2, -3, -4, -5, -6]),
 }
 

@@ -204,6 +204,8 @@ _INTEGER_REWRITES: Rewrites = {
     aten.minimum: lambda x, bound: _clamp_integers(x, None, bound),
     aten.relu: lambda x: _clamp_integers(x, 0),
     aten.sign: lambda x: _clamp_integers(x, -1, 1),
+    # ONNX Runtime merges two casts, which skips the rounding of x.int().bool().
+    aten._to_copy: lambda x, dtype=None, **_: x != 0 if dtype == torch.bool else NotImplemented,
 }
 
 # The third argument of each is an index.
