@@ -30,8 +30,12 @@ func (m *Monitor) ReadDiskBytes(ctx context.Context) (int64, error) {
 
 // GetPlan returns the plan of the running task by the last reports. Until there are any, it has room for no group.
 func (m *Monitor) GetPlan(state *catalog.State) Plan {
-	return NewPlan(state.State, catalog.BoundDefinitionBytes(state.View.Control.Task),
-		len(m.Ledger.GetView().Control.Voters), m.getDiskBytes())
+	return m.GetPlanOfNewTask(state.State, catalog.BoundDefinitionBytes(state.View.Control.Task))
+}
+
+// GetPlanOfNewTask is GetPlan for a task that has no catalog yet.
+func (m *Monitor) GetPlanOfNewTask(state *engine.State, definitionBytes int64) Plan {
+	return NewPlan(state, definitionBytes, len(m.Ledger.GetView().Control.Voters), m.getDiskBytes())
 }
 
 // LoadPlan is GetPlan that first asks the voters, if no majority has reported yet.

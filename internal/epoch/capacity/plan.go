@@ -29,6 +29,8 @@ var ErrDiskTooSmall = errors.New("the disks are too small")
 type Plan struct {
 	// DiskBytes is the space that a majority of the voters has for the task.
 	DiskBytes int64
+	// OmitsHeadroom leaves only what keeps a task's groups from being retired for lack of space.
+	OmitsHeadroom bool
 
 	epoch epochDemand
 	// taskBytes is what a node stores for any number of groups, and groupBytes what it stores of each while all voters run.
@@ -50,7 +52,8 @@ func NewPlan(state *engine.State, definitionBytes int64, voterCount int, diskByt
 	baseBytes, _ := catalog.BoundBaseBytes(state)
 	groupBytes += baseBytes / int64(dataShardCount)
 	return Plan{
-		diskBytes, *newEpochDemand(&planned, 0), definitionBytes + footprint.TaskBytes/int64(dataShardCount), groupBytes, outageBytes,
+		DiskBytes: diskBytes, epoch: *newEpochDemand(&planned, 0),
+		taskBytes: definitionBytes + footprint.TaskBytes/int64(dataShardCount), groupBytes: groupBytes, outageBytes: outageBytes,
 	}
 }
 
@@ -59,6 +62,9 @@ func (p Plan) CountNodeBytes(groupCount int) int64 {
 	epoch := p.epoch
 	epoch.groupCount = groupCount
 	blobBytes := int64(groupCount)*p.groupBytes + plannedEpochCount*epoch.boundEpochBytes(math.MaxInt)
+	if p.OmitsHeadroom {
+		return p.taskBytes + blobBytes
+	}
 	return p.taskBytes + blobBytes + max(blobBytes/headroomDivisor, int64(groupCount)*p.outageBytes)
 }
 

@@ -51,7 +51,7 @@ func (c *Coordinator) Replace(ctx context.Context, input io.Reader) (api.Event, 
 		return c.finishRestore(0, err)
 	}
 	defer retention.Close(ctx)
-	target := c.newRestoreTarget(creationAttempt{view, retention, diskBytes})
+	target := c.newRestoreTarget(creationAttempt{view, retention})
 	target.AddChunkBytes = c.limitReplacementBytes(view, diskBytes)
 	return c.finishRestore(backup.Replace(ctx, target, input, c.Now))
 }
@@ -89,8 +89,10 @@ func (c *Coordinator) newRestoreTarget(attempt creationAttempt) backup.Target {
 	return backup.Target{
 		Name: c.TaskName, Ledger: c.Ledger, DefaultLedger: c.DefaultLedger, Store: c.Catalog, Retention: attempt.retention,
 		CheckState: func(state *catalog.State) error {
-			_, err := attempt.requireDiskSpace(state.State, catalog.BoundDefinitionBytes(state.View.Control.Task), len(state.Groups))
-			return err
+			// A running task can be somewhat above its plan, and the same disks must take its backup.
+			plan := c.Capacity.GetPlan(state)
+			plan.OmitsHeadroom = true
+			return requireDiskSpace(plan, len(state.Groups))
 		},
 	}
 }

@@ -67,7 +67,8 @@ func (c *Coordinator) proposeSuccessor(
 		if hasAudit {
 			state.StartAudit()
 		}
-		if _, err := attempt.requireDiskSpace(state, catalog.RoundDefinitionBytes(len(body)), len(state.Groups)); err != nil {
+		plan := c.Capacity.GetPlanOfNewTask(state, catalog.RoundDefinitionBytes(len(body)))
+		if err := requireDiskSpace(plan, len(state.Groups)); err != nil {
 			return err
 		}
 		settings.Grouping = state.Pool.GetConfig()

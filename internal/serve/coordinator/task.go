@@ -111,8 +111,8 @@ func (c *Coordinator) proposeTask(ctx context.Context, attempt creationAttempt, 
 		return state
 	}
 	state := newState(c.Grouping)
-	plan, err := attempt.requireDiskSpace(state, catalog.RoundDefinitionBytes(len(body)), 1)
-	if err != nil {
+	plan := c.Capacity.GetPlanOfNewTask(state, catalog.RoundDefinitionBytes(len(body)))
+	if err := requireDiskSpace(plan, 1); err != nil {
 		return err
 	}
 	// The seeds need not outnumber the communities, so a task starts with as many as fit.

@@ -3,7 +3,10 @@ package node
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +18,7 @@ import (
 	"github.com/acfl/acfl/internal/epoch/capacity"
 	"github.com/acfl/acfl/internal/storage/catalog"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // getPlan returns the plan of the selected task on node 1, and its number of groups.
@@ -224,5 +228,78 @@ func TestNewTaskWithAuditStartsWithTheSeedsThatFit(t *testing.T) {
 		time.Sleep(startupDuration)
 		plan, groupCount := task.getPlan()
 		require.NoError(c, plan.CheckGroupCount(groupCount))
+	})
+}
+
+// The limit varies with the nodes' reports, and the checkpoints of folds raise a task's plan. So a running task can be a little above it.
+func TestTaskSlightlyAboveItsPlanIsRestoredOnTheSameDisks(t *testing.T) {
+	const parameterCount = 100_000
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		task := c.selectTask("large")
+		require.NoError(c, task.tryCreateDenseTask(parameterCount))
+		plan, groupCount := task.getPlan()
+		c.setPlannedBytes(task, plan.CountNodeBytes(groupCount)*9/10)
+		backup := task.writeBackupBytes()
+		require.NoError(c, c.nodes[1].DeleteTask(c.ctx, task.taskName))
+		time.Sleep(time.Minute)
+		require.Value(c.nodes[1].RestoreTask(c.ctx, task.taskName, bytes.NewReader(backup)))
+		time.Sleep(2 * time.Second)
+		for marker := range 12 {
+			task.contributeDenseUpdate(marker, parameterCount)
+		}
+		task.flushEpoch(1)
+	})
+}
+
+// prepareCompetingTasks returns a backup, on disks that carry its task once.
+func (c *smallDiskCluster) prepareCompetingTasks(parameterCount int) (backup []byte) {
+	task := c.selectTask("original")
+	require.NoError(c, task.tryCreateDenseTask(parameterCount))
+	plan, groupCount := task.getPlan()
+	c.setPlannedBytes(task, plan.CountNodeBytes(groupCount)*11/10)
+	backup = task.writeBackupBytes()
+	require.NoError(c, c.nodes[1].DeleteTask(c.ctx, task.taskName))
+	time.Sleep(time.Minute)
+	return backup
+}
+
+func TestRestoreIsPlannedBesideATaskThatWasCreatedMeanwhile(t *testing.T) {
+	const parameterCount = 100_000
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		backup := c.prepareCompetingTasks(parameterCount)
+		createTask := readerFunc(func([]byte) (int, error) {
+			require.NoError(c, c.selectTask("created").tryCreateDenseTask(parameterCount))
+			time.Sleep(2 * time.Second)
+			return 0, io.EOF
+		})
+		_, err := c.nodes[1].RestoreTask(c.ctx, "restored", io.MultiReader(bytes.NewReader(backup[:100]), createTask, bytes.NewReader(backup[100:])))
+		require.ErrorContains(c, err, capacity.ErrDiskTooSmall.Error())
+	})
+}
+
+func TestSimultaneousCreationsShareTheDisks(t *testing.T) {
+	const parameterCount = 100_000
+	runWithSmallDisks(t, func(c *smallDiskCluster) {
+		c.prepareCompetingTasks(parameterCount)
+		blockBlobs := func(isBlocked bool) {
+			for id := range c.nodes {
+				c.areBlobsBlocked[id].Store(isBlocked)
+			}
+		}
+		blockBlobs(true)
+		var creations sync.WaitGroup
+		var groupCount atomic.Int64
+		for _, name := range []string{"first", "second"} {
+			creations.Go(func() {
+				if task := c.selectTask(name); task.tryCreateDenseTask(parameterCount) == nil {
+					_, count := task.getPlan()
+					groupCount.Add(int64(count))
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		blockBlobs(false)
+		creations.Wait()
+		require.True(xfail.Mark(c.T), groupCount.Load() < 16, "the tasks have %d groups on disks that carry about 8", groupCount.Load())
 	})
 }
