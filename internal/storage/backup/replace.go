@@ -66,6 +66,13 @@ func Replace(ctx context.Context, target Target, input io.Reader, getTime func()
 	if err := target.CheckState(r.decoded); err != nil {
 		return 0, err
 	}
+	// Only a successor's client records name the anchored group of each client.
+	pool, name := r.decoded.Pool, r.backup.Task.Predecessor
+	if name != control.Task.Predecessor && slices.ContainsFunc(pool.ListGroups(), pool.IsAnchored) {
+		return 0, api.NewProblem(api.CodeTaskConflict,
+			"the backup's groups await the clients of task %q, and task %q is not its successor; restore it under another task name",
+			name, r.Name)
+	}
 	r.state = r.decoded.State
 	r.compareHistories(command, control.Task)
 	if err := r.repeatErasures(ctx); err != nil {
@@ -226,9 +233,10 @@ func (r *replacement) completeCommand(ctx context.Context, command *ledgerpb.Rep
 		TaskTimeMilliseconds: max(restored.TaskTimeMilliseconds, view.GetSealedTaskTime()),
 	}
 	// A group that has ended since the backup returns under a new ID, as after a rollback.
-	newIDs := map[uint64]uint64{}
+	newIDs, isRelated := map[uint64]uint64{}, hasCommonGroups(view.Control.Task, r.backup.Task)
 	for _, seed := range restored.Seeds {
-		if kept := view.FindSeed(seed.Id); seed.Spare || kept == nil || kept.Spare || kept.CreatedVersion != seed.CreatedVersion {
+		kept := view.FindSeed(seed.Id)
+		if !isRelated || seed.Spare || kept == nil || kept.Spare || kept.CreatedVersion != seed.CreatedVersion {
 			newIDs[seed.Id] = command.Catalog.NextSeedId
 			command.Catalog.NextSeedId++
 		}
@@ -260,6 +268,11 @@ func (r *replacement) completeCommand(ctx context.Context, command *ledgerpb.Rep
 		event.ByOperator, event.UnixMilliseconds = true, now.UnixMilli()
 	}
 	return err
+}
+
+// hasCommonGroups reports whether the first groups of two tasks are the same. Unrelated ones only have the same IDs.
+func hasCommonGroups(live, restored *ledgerpb.Task) bool {
+	return live.OriginId == restored.OriginId || live.Predecessor != "" && live.Predecessor == restored.Predecessor
 }
 
 // storeSeeds returns the records of state, and stores the blobs that erasures have changed.
