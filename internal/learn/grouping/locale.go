@@ -17,9 +17,9 @@ import (
 // count also lists its clients, and sets every bit once the list is long enough. A count of release 0.4.0 has no list.
 const (
 	minLocaleClientCount = 20
-	// maxLocaleCount bounds a group's counts. A further locale replaces the smallest and inherits its rank, as in the
-	// Space-Saving algorithm. So a locale with over 1/maxLocaleCount of the hinted mass is never replaced.
-	maxLocaleCount = 64
+	// maxLocaleCount bounds a group's counts, of which the largest keptLocaleCount are never replaced. A further locale replaces
+	// the smallest of the others and inherits its rank, as in the Space-Saving algorithm. So one with over 1/48 of the hinted mass stays.
+	maxLocaleCount, keptLocaleCount = 64, 16
 	// localeShareSteps is the inverse of the precision of a disclosed share.
 	localeShareSteps = 20
 )
@@ -58,7 +58,8 @@ func (s *SeedState) addLocale(locale string, mass float64, clientMask uint64, cl
 		if len(s.Locales) < maxLocaleCount {
 			s.Locales = append(s.Locales, count)
 		} else {
-			smallest := slices.MinFunc(s.Locales, func(a, b *LocaleCount) int { return cmp.Compare(a.getMaxMass(), b.getMaxMass()) })
+			slices.SortStableFunc(s.Locales, compareByFallingMass)
+			smallest := slices.MinFunc(s.Locales[keptLocaleCount:], func(a, b *LocaleCount) int { return cmp.Compare(a.getMaxMass(), b.getMaxMass()) })
 			s.Locales[slices.Index(s.Locales, smallest)], count.ReplacedMass = count, smallest.getMaxMass()
 		}
 	}

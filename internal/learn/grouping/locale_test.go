@@ -36,6 +36,14 @@ func TestLateLocaleIsCountedAmongAnyNumberOfOthers(t *testing.T) {
 	}
 }
 
+func TestManyRareLocalesDoNotReplaceOneOfTheLargest(t *testing.T) {
+	seed, random := &Seed{ID: 1, state: &SeedState{}}, rand.New(rand.NewPCG(1, 2))
+	addHints(seed.state, random, 30, 1, 1)
+	addHints(seed.state, random, 5000, 0, 1000)
+	count := seed.state.findLocale("ca-ES")
+	require.True(t, count != nil && count.isDisclosed(), "the count of ca-ES is %v", count)
+}
+
 func TestMergeKeepsTheMassOfReplacedLocales(t *testing.T) {
 	var seeds []*Seed
 	random := rand.New(rand.NewPCG(1, 2))
