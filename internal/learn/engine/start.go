@@ -52,14 +52,15 @@ func (e *Editor) addChild(ctx context.Context, change grouping.Change, undone *F
 	return nil
 }
 
-// hasPublishersFormerClients reports whether anchor, which is nil or that of an entry of publisherID, is nearer to the group id than to that group.
+// hasPublishersFormerClients reports whether anchor, which is nil or that of an entry of publisherID, is clearly nearer to the group id than to
+// that group. Two halves of one community are about equally near.
 // The larger side of a split stays in the parent, even if its clients have only just arrived or changed their data.
 func (s *State) hasPublishersFormerClients(id uint64, anchor []float32, publisherID uint64) bool {
 	measureSquaredDistance := func(seed *grouping.Seed) float64 {
 		return float64(tensor.SquaredDistance(anchor, seed.GetCentroid())) - seed.GetState().CentroidNoise
 	}
 	publisher := s.Pool.GetSeed(publisherID)
-	return anchor != nil && publisher != nil && measureSquaredDistance(s.Pool.GetSeed(id)) < measureSquaredDistance(publisher)
+	return anchor != nil && publisher != nil && 2*max(measureSquaredDistance(s.Pool.GetSeed(id)), 0) < measureSquaredDistance(publisher)
 }
 
 // adoptOffer precedes the first release of a group with the initial model. If most of its updates were trained from

@@ -5,45 +5,100 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
-// The devices deploy each offer. Whichever side of the split is the child, the idle side is not offered what the other side trains afterwards.
+// idleLanguageCase has a trained language, of which changedCount clients move to a dialect at distance. That also has newCount new clients.
+type idleLanguageCase struct {
+	idleCount, changedCount, newCount int
+	distance                          float64
+}
+
+// createCommunities returns devices that deploy each offer.
+func (c idleLanguageCase) createCommunities(t *testing.T, reportsLosses bool) (f *fleet, language, dialect *fleetCommunity) {
+	f = newFleet(t)
+	addCommunity := func(optimum []float32, count int) *fleetCommunity {
+		return f.addCommunity(optimum, count, map[bool]int{true: count}[reportsLosses])
+	}
+	language = addCommunity(f.drawPoint(nil, 1), c.idleCount+c.changedCount)
+	f.trainUntilGrouped(language)
+	f.runRounds(12, 6, language)
+	dialect = addCommunity(f.drawPoint(language.optimum, c.distance), c.newCount)
+	moveDevices(language, dialect, c.changedCount)
+	return f, language, dialect
+}
+
+// trainDialect runs 12 epochs of dialect. It returns the error of the language's offer after each one in which their groups differ.
+func (f *fleet) trainDialect(language, dialect *fleetCommunity) (distances []float64) {
+	for range 12 {
+		for _, device := range dialect.devices {
+			require.NoError(f.t, f.backend.Upload(f.t.Context(), f.prepareUpload(device)))
+		}
+		if f.flushEpoch(1); f.findGroup(dialect) != f.findGroup(language) {
+			distances = append(distances, f.measureError(language))
+		}
+	}
+	require.True(f.t, len(distances) > 0, "the dialect has no group")
+	return distances
+}
+
+func requireNoRise(t require.TestingT, distances []float64) {
+	t.Helper()
+	require.True(t, slices.Max(distances) < distances[0]+0.02, "the distances of the idle side's offers since the split are %.2f", distances)
+}
+
+// Whichever side of the split is the child, the idle side is not offered what the other side trains afterwards.
 func TestIdleSideOfASplitKeepsItsModelWithoutDeviceRule(t *testing.T) {
-	for _, test := range []struct {
-		idleCount, changedCount, newCount int
-		distance                          float64
-	}{
+	for _, test := range []idleLanguageCase{
 		{60, 40, 0, 0.6}, {40, 60, 0, 0.6}, {20, 80, 0, 0.6}, {40, 60, 0, dialectDistance}, {10, 30, 0, 0.6}, {30, 0, 50, 0.6}, {30, 0, 100, 0.6},
 	} {
 		for _, reportsLosses := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%+v, reports losses %t", test, reportsLosses), func(t *testing.T) {
 				t.Parallel()
-				f := newFleet(t)
-				addCommunity := func(optimum []float32, count int) *fleetCommunity {
-					return f.addCommunity(optimum, count, map[bool]int{true: count}[reportsLosses])
-				}
-				language := addCommunity(f.drawPoint(nil, 1), test.idleCount+test.changedCount)
-				f.trainUntilGrouped(language)
-				f.runRounds(12, 6, language)
-				dialect := addCommunity(f.drawPoint(language.optimum, test.distance), test.newCount)
-				moveDevices(language, dialect, test.changedCount)
-				var distances []float64
-				for range 12 {
-					for _, device := range dialect.devices {
-						require.NoError(t, f.backend.Upload(t.Context(), f.prepareUpload(device)))
-					}
-					if f.flushEpoch(1); f.findGroup(dialect) != f.findGroup(language) {
-						distances = append(distances, f.measureError(language))
-					}
-				}
-				require.True(t, len(distances) > 0 && slices.Max(distances) < distances[0]+0.02,
-					"the distances of the idle side's offers since the split are %.2f", distances)
+				f, language, dialect := test.createCommunities(t, reportsLosses)
+				requireNoRise(t, f.trainDialect(language, dialect))
 				requireBetterThanLocalOnly(t, f.measureError(language))
 				f.runRounds(6, 2, language, dialect)
 				require.True(t, max(f.measureError(language), f.measureError(dialect)) < 0.2,
 					"the final distances are %.2f and %.2f", f.measureError(language), f.measureError(dialect))
 			})
 		}
+	}
+}
+
+// The newcomers move the anchor of the last release before the split, so the head seems to be theirs.
+func TestIdleCommunityKeepsItsModelAfterABurstOfManyMoreNewClients(t *testing.T) {
+	t.Parallel()
+	f, language, dialect := idleLanguageCase{idleCount: 30, newCount: 400, distance: 0.6}.createCommunities(t, false)
+	requireNoRise(xfail.Mark(t), f.trainDialect(language, dialect))
+}
+
+func TestRollbackOfAMergeReturnsAnIdleChildWithItsModel(t *testing.T) {
+	t.Parallel()
+	f, language, dialect := idleLanguageCase{idleCount: 40, changedCount: 60, distance: 0.6}.createCommunities(t, false)
+	distances, parent := f.trainDialect(language, dialect), f.findGroup(dialect)
+	merge := require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventMerge, Group: f.findGroup(language), Successor: parent}))
+	require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventRollback, Group: parent, Version: merge.Version}))
+	requireNoRise(t, append(distances, f.trainDialect(language, dialect)...))
+}
+
+// A client can move to the child at any time, and must then get no earlier model than it had.
+func TestChildWhoseSideTrainedTheHeadNoMoreThanTheOtherFollowsItsParent(t *testing.T) {
+	for clientCount := 20; clientCount < 28; clientCount++ {
+		t.Run(fmt.Sprint(clientCount), func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t)
+			first := f.addCommunity(f.drawPoint(nil, 1), clientCount, 0)
+			f.trainUntilGrouped(first)
+			f.editConfig(func(config *grouping.Config) { config.MaxGroups = 1 })
+			second := f.addCommunity(f.drawPoint(first.optimum, dialectDistance), clientCount, 0)
+			f.runRounds(60, 6, first, second)
+			f.editConfig(func(config *grouping.Config) { config.MaxGroups = 2 })
+			split := require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventSplit, Group: f.findGroup(first)}))
+			require.True(t, !f.backend.state.Groups[split.Child].Check.KeepsInheritedModel, "the child does not follow its parent")
+		})
 	}
 }
