@@ -125,6 +125,8 @@ func (v *View) ScanBackup(
 			}
 			client.Sequence, client.BodyDigest, client.Window = previous.Sequence, previous.BodyDigest, previous.Window
 		}
+		// A replacement repeats each erasure whose epoch the backup lacks, so it must lack that of a postponed one.
+		entry.Client.ErasedEpoch = min(entry.Client.ErasedEpoch, retention.Version)
 		return proto.Size(entry.Client) == 0 || visit(entry)
 	})
 	task := proto.CloneOf(v.Control.Task)

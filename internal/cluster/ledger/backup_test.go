@@ -109,7 +109,7 @@ func (m *backupModel) checkBackup(t *rapid.T, retention *ledgerpb.Retention) {
 		if last.Index <= m.sealedErasedCounts[client] {
 			last = &ledgerpb.Client{Sequence: last.Sequence, BodyDigest: last.BodyDigest}
 		}
-		last.Blocked, last.UnblockCount, last.ErasedEpoch = sealed.Blocked, sealed.UnblockCount, sealed.ErasedEpoch
+		last.Blocked, last.UnblockCount, last.ErasedEpoch = sealed.Blocked, sealed.UnblockCount, min(sealed.ErasedEpoch, retention.Version)
 		require.True(t, proto.Equal(record, last), "client %s has the record %v, expected %v", client, record, last)
 		if record.Index != 0 {
 			expected.Clients++

@@ -13,7 +13,7 @@ import (
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-// The backup's records say that the clients are erased, while a later held update postpones their removal from its groups.
+// The clients' records are erased during the backup's flush, while their held updates postpone their removal from its groups.
 func TestReplaceRepeatsErasuresThatWerePendingInTheBackup(t *testing.T) {
 	runWithManyHeldGroups(t, func(*Options) {}, func(c *testCluster) {
 		c.network.SetDelay(5*time.Millisecond, 5*time.Millisecond)
@@ -33,12 +33,15 @@ func TestReplaceRepeatsErasuresThatWerePendingInTheBackup(t *testing.T) {
 			})
 		}
 		running.Wait()
-		require.Value(c.tryReplace(backup, nil))
-		laterBackup := c.writeBackupBytes()
-		for marker := range testParameterCount {
-			key := grouping.ComputeClientKey(fmt.Sprint("client", marker))
-			if bytes.Contains(laterBackup, binary.LittleEndian.AppendUint64([]byte{0x09}, key.GetContributorID())) {
-				c.Errorf("the restore has brought back client %d", marker)
+		require.Value(c.nodes[1].RestoreTask(c.ctx, "copy", bytes.NewReader(backup)))
+		for source, backup := range map[string][]byte{"task": backup, "copy": c.selectTask("copy").writeBackupBytes()} {
+			require.Value(c.tryReplace(backup, nil))
+			laterBackup := c.writeBackupBytes()
+			for marker := range testParameterCount {
+				key := grouping.ComputeClientKey(fmt.Sprint("client", marker))
+				if bytes.Contains(laterBackup, binary.LittleEndian.AppendUint64(nil, key.GetContributorID())) {
+					c.Errorf("the backup of the %s has brought back client %d", source, marker)
+				}
 			}
 		}
 	})

@@ -194,8 +194,7 @@ func (r *replacement) repeatErasures(ctx context.Context) error {
 	}
 	var keys [][]byte
 	err = r.Ledger.GetView().ScanClients(snapshot, func(entry *ledgerpb.ClientEntry) bool {
-		// The backup's record can name an erasure that only a later epoch has carried out.
-		if epoch := entry.Client.ErasedEpoch; epoch > r.backup.Catalog.Version || epoch != 0 && epoch != r.erasedEpochs[string(entry.Key)] {
+		if epoch := entry.Client.ErasedEpoch; epoch != 0 && epoch != r.erasedEpochs[string(entry.Key)] {
 			keys = append(keys, entry.Key)
 		}
 		return ctx.Err() == nil
