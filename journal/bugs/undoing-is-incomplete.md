@@ -34,6 +34,8 @@ I had expected a new stored layout, but the record of a folded seed could always
 | A checkpoint of the successor's model | The operator could withdraw the fault only by giving up all of the group's training |
 | Deriving the ended IDs from the checkpoint's entry | A withdrawal can replace that with another group's entry, whose later ones would then be withdrawn |
 
+The first version discarded the updates from every model of the ended IDs, also from the restored one, as the independent tester `quotas` (a model) showed.
+
 **Cost.** One more model on the disks for each fold's checkpoint. A group that was merged before format 6 has none.
 
 **Tests.** `TestGroupThatReturnsFromAMergeCanBeRolledBack` replaces the expected failure, and `TestCheckpointOfMergedGroupOutlastsCollectionAndRestore` runs on nodes. 300 random histories of the registry passed, with 54 such rollbacks.

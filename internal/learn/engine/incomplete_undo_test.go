@@ -94,6 +94,7 @@ func TestGroupThatReturnsFromAMergeCanBeRolledBack(t *testing.T) {
 		c.applyOperation(api.Operation{Type: api.EventRollback, Group: group, Version: target.Version})
 		head := c.Groups[group].Head.ID
 		require.True(t, head == target.Entry.ID && !c.isWithdrawn(head), "%s: the head is %v, expected %v", name, head, target.Entry.ID)
+		require.True(t, !c.Pool.IsModelDiscarded(2, target.Version), "%s: the updates from the restored model are discarded", name)
 		for _, id := range withdrawn {
 			require.True(t, c.isWithdrawn(id) && c.Pool.IsModelDiscarded(id.Group, id.Version), "%s: entry %v stays deployed", name, id)
 		}

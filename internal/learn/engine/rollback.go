@@ -30,6 +30,9 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	}
 	draft, evidence := NewEditor(&e.state), fmt.Appendf(nil, `{"checkpoint_version":%d,"entry":%q}`, version, target.Entry.ID)
 	draft.repointGroup(id, target.Entry, firstDiscardedVersion, target.ServedMass)
+	for _, former := range target.FormerGroups {
+		draft.replacePool(draft.state.Pool.DiscardVersionRange(id, former, firstDiscardedVersion, e.state.Version))
+	}
 	events := []Event{{Type: api.EventRollback, ByOperator: true, Group: id, Evidence: evidence}}
 	otherRollbacks := draft.withdrawEntries(id, target.FormerGroups, target.Entry)
 	draft.state.Groups[id].Checkpoints = slices.Clone(checkpoints[:keptCount])
@@ -113,9 +116,6 @@ func (e *Editor) withdrawEntries(id uint64, formerGroups []uint64, restored *reg
 	var ownWithdrawals []registry.Withdrawal
 	for _, group := range append(slices.Clip(formerGroups), id) {
 		ownWithdrawals = append(ownWithdrawals, e.newWithdrawal(group, restored))
-	}
-	for _, group := range formerGroups {
-		e.replacePool(e.state.Pool.DiscardVersions(id, group, e.state.Version))
 	}
 	withdrawals := e.listWithdrawals(ownWithdrawals, restored)
 	isWithdrawnID := func(entryID registry.ID) bool { return containsID(withdrawals, entryID) }

@@ -23,8 +23,13 @@ func (p *Pool) DiscardModels(id, firstVersion, endVersion uint64, restoredMass *
 
 // DiscardVersions returns the pool in which the live group holder records that group served only withdrawn models before endVersion.
 func (p *Pool) DiscardVersions(holder, group, endVersion uint64) *Pool {
+	return p.DiscardVersionRange(holder, group, 0, endVersion)
+}
+
+// DiscardVersionRange is DiscardVersions for the versions from firstVersion on.
+func (p *Pool) DiscardVersionRange(holder, group, firstVersion, endVersion uint64) *Pool {
 	return p.EditSeed(holder, func(state *SeedState) {
-		state.addDiscardedRanges(&DiscardedRange{Group: group, EndVersion: endVersion})
+		state.addDiscardedRanges(&DiscardedRange{Group: group, FirstVersion: firstVersion, EndVersion: endVersion})
 	})
 }
 
