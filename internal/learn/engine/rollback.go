@@ -130,7 +130,7 @@ func (e *Editor) withdrawEntries(id uint64, formerGroups []uint64, restored *reg
 		group := e.state.Groups[seed.ID].clone()
 		group.FormerEntries = slices.DeleteFunc(group.FormerEntries, isWithdrawn)
 		for index, checkpoint := range group.Checkpoints {
-			if fold := checkpoint.Fold; fold != nil && isWithdrawn(fold.Entry) {
+			if fold := checkpoint.Fold; fold != nil && isWithdrawn(fold.Entry) && !slices.Contains(formerGroups, fold.Seed.ID) {
 				group.addWithdrawals(e.newWithdrawal(fold.Seed.ID, restored))
 				e.replacePool(e.state.Pool.DiscardVersions(seed.ID, fold.Seed.ID, checkpoint.Version))
 			}
