@@ -24,14 +24,14 @@ var (
 	localePattern = regexp.MustCompile(`^\s*(?:b\+)?([a-z]{2,3})(?:[-_+]([a-z]{4}))?(?:[-_+]r?([a-z]{2}|[0-9]{3}))?` +
 		`(?:_[a-z0-9_]*#([a-z]{4}))?(?:[^a-z0-9@][^@]*)?(?:@([a-z]*).*)?$`)
 	// extendedLanguagePattern has the Chinese languages that BCP 47 may prefix. Other three letters can be a region, as in "en-USA".
-	extendedLanguagePattern = regexp.MustCompile(`^\s*(?:b\+)?zh[-_+](cmn|yue|wuu|nan|hak|gan|hsn)`)
+	extendedLanguagePattern = regexp.MustCompile(`^\s*(?:b\+)?zh[-_+](?:cmn|yue|wuu|nan|hak|gan|hsn)`)
 	scriptsByModifier       = map[string]string{"latin": "latn", "iqtelif": "latn", "cyrillic": "cyrl", "devanagari": "deva"}
 )
 
 // FormatLocaleKey returns the language, script and region of a locale in the spelling of BCP 47, Android, Apple, Java or
 // POSIX, in lowercase and joined by hyphens. It returns "" for other text. testdata/locales.json has its vectors.
 func FormatLocaleKey(locale string) string {
-	locale = extendedLanguagePattern.ReplaceAllString(strings.ToLower(locale), "$1")
+	locale = extendedLanguagePattern.ReplaceAllString(strings.ToLower(locale), "zh")
 	// This is Java's spelling of Nynorsk.
 	match := localePattern.FindStringSubmatch(strings.Replace(locale, "no_no_ny", "nn_no", 1))
 	if match == nil {

@@ -108,8 +108,6 @@ type selector struct {
 	state       selectionState
 	// incumbent is nil if state.Incumbent is.
 	initial, incumbent *Model
-	// hasData is set once computeLoss has returned a value other than NaN.
-	hasData bool
 }
 
 // getSelection returns nil unless loadModels has succeeded.
@@ -263,9 +261,12 @@ func (s *selector) selectCandidate(ctx context.Context, manifest *api.Manifest) 
 	if err != nil {
 		return nil, err
 	}
+	if math.IsInf(min(incumbentLoss, initialLoss), 1) {
+		return s.selectWithoutLoss(ctx, manifest, candidates[0])
+	}
 	best := offer{loss: math.Inf(1)}
 	for _, group := range candidates {
-		if !s.hasData || !s.isUntried(group) || s.isIncumbent(group) {
+		if !s.isUntried(group) || s.isIncumbent(group) {
 			continue
 		}
 		next, err := s.downloadOffer(ctx, group)
@@ -279,9 +280,6 @@ func (s *selector) selectCandidate(ctx context.Context, manifest *api.Manifest) 
 		if next.loss < best.loss && (group.ID == ownGroup || next.loss < incumbentLoss) {
 			best = next
 		}
-	}
-	if math.IsInf(min(best.loss, incumbentLoss, initialLoss), 1) {
-		return s.selectWithoutLoss(ctx, manifest, candidates[0])
 	}
 	losses := map[api.ModelSource]float64{api.SourceOffer: best.loss, api.SourceIncumbent: incumbentLoss, api.SourceInitial: initialLoss}
 	source, excess := api.SelectModel(losses, s.state.Excess)
@@ -297,7 +295,7 @@ func (s *selector) selectCandidate(ctx context.Context, manifest *api.Manifest) 
 	return s.getSelection(), nil
 }
 
-// selectWithoutLoss is the choice of a device on whose data, if it has any, no model has a finite loss.
+// selectWithoutLoss is the choice of a device on whose data, if it has any, no stored model has a finite loss.
 func (s *selector) selectWithoutLoss(ctx context.Context, manifest *api.Manifest, first *api.PublishedGroup) (*Selection, error) {
 	if manifest.NeedsLocalStatistics {
 		// Only a model that the device has evaluated leaves Tried set.
@@ -326,7 +324,7 @@ func (s *selector) evaluateModel(source ModelSource, model *Model) (float64, err
 	if err != nil {
 		return 0, fmt.Errorf("evaluate the %s model: %w", source, err)
 	}
-	if s.hasData = s.hasData || !math.IsNaN(loss); convertIfFinite[float64](loss) == nil {
+	if convertIfFinite[float64](loss) == nil {
 		return math.Inf(1), nil
 	}
 	return loss, nil

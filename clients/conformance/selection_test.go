@@ -297,14 +297,19 @@ func checkSelectionWithLocalStatistics(h *staticHost) {
 // checkSelectionWithoutFiniteInitialLoss requires that such a device does not count as one without data.
 func checkSelectionWithoutFiniteInitialLoss(h *staticHost) {
 	h.publishModels(9, 2)
+	// No model is worse than the initial one. The unchecked model's loss then shows that the device has data.
+	h.requireSelection("2 Infinity", "served 1 9.00 1")
 	h.requireSelection("2 Infinity", "served 2 2.00 3")
 	for index, factor := range []string{"Infinity", "NaN"} {
 		h.publishModels(float32(10+index), 2)
 		h.requireSelection("2 "+factor, "incumbent 2 2.00 3")
 	}
-	// No model has a finite loss.
-	h.publishModels(12, 2)
-	h.requireSelection("Infinity", "served 1 12.00 3")
+	// No model has a finite loss, which must not repeat the downloads.
+	h.publishModels(12, 13)
+	h.requireSelection("Infinity", "served 1 12.00 2")
+	downloadCount := h.countDownloads(".safetensors")
+	h.requireSelection("Infinity", "incumbent 1 12.00 2")
+	require.True(h.t, h.countDownloads(".safetensors") == downloadCount, "the client has downloaded a model again")
 }
 
 func checkInvalidFiles(h *staticHost) {

@@ -9,3 +9,5 @@
 **Fix.** Every choice stores its statistics, even if there are none. An incumbent without that row is evaluated again, so only an estimate ends the wait, and the flag is gone.
 
 **Test.** `test_call_without_data_keeps_the_estimate_of_statistics_pending`.
+
+**On a full disk** the repeated evaluation failed every call, since it could not store its result. The independent tester `exports` (a model) showed that with `upgraded_selection_fails_on_full_disk.py`. That write may now fail (`test_state_of_the_previous_release_keeps_its_model_on_a_full_disk`).

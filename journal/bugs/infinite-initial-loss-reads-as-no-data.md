@@ -6,7 +6,9 @@
 
 **Cause.** The initial model's loss alone decided whether the device had data.
 
-**Fix.** A device has no data only if its stored model has no loss either, and an infinite loss is a loss. As in the device rule, the unchecked choice applies only if no loss is finite.
+**Fix.** A device has no data only if its stored model has no finite loss either. One without a stored model takes the first candidate, which cannot be worse than the initial model, and compares all in its next call.
+
+**Failed attempt.** At first an infinite loss counted as data. A device on which every loss was infinite then downloaded all candidates in each call, as the independent tester `exports` (a model) showed with `infinite_losses_repeat_downloads.py`. That distinction is removed.
 
 **Cost.** One more call of the loss function on a device without data.
 

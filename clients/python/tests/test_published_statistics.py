@@ -119,3 +119,17 @@ def test_call_without_data_keeps_the_estimate_of_statistics_pending(published_ho
     acfl.select_model(published_host.url, published_host.state_file, lambda _: None)
     model = acfl.select_model(published_host.url, published_host.state_file, evaluate)
     assert_equal_models(model.parameters, expected.parameters)
+
+
+def test_state_of_the_previous_release_keeps_its_model_on_a_full_disk(published_host, monkeypatch):
+    def fail_write(*_):
+        raise acfl.AcflError("database or disk is full")
+
+    learner = TorchLearner(create_module(), compute_losses, BATCHES)
+    evaluate = partial(learner.evaluate_all_data, config={})
+    expected = acfl.select_model(published_host.url, published_host.state_file, evaluate)
+    with closing(State(published_host.state_file)) as state:
+        state.set_values({"base_url": None, "statistics": None})
+    monkeypatch.setattr(State, "set_values", fail_write)
+    model = acfl.select_model(published_host.url, published_host.state_file, evaluate)
+    assert_equal_models(model.parameters, expected.parameters)

@@ -15,7 +15,7 @@ _LOCALE_PATTERN = re.compile(
     r"\s*(?:b\+)?([a-z]{2,3})(?:[-_+]([a-z]{4}))?(?:[-_+]r?([a-z]{2}|[0-9]{3}))?"
     r"(?:_[a-z0-9_]*#([a-z]{4}))?(?:[^a-z0-9@][^@]*)?(?:@([a-z]*).*)?"
 )
-_EXTENDED_LANGUAGE_PATTERN = re.compile(r"^\s*(?:b\+)?zh[-_+](cmn|yue|wuu|nan|hak|gan|hsn)")
+_EXTENDED_LANGUAGE_PATTERN = re.compile(r"^\s*(?:b\+)?zh[-_+](?:cmn|yue|wuu|nan|hak|gan|hsn)")
 _SCRIPTS_BY_MODIFIER = {
     "latin": "latn",
     "iqtelif": "latn",
@@ -26,7 +26,7 @@ _SCRIPTS_BY_MODIFIER = {
 
 def format_locale_key(locale: str) -> str:
     """Return the language, script and region, as FormatLocaleKey in api/locale.go does."""
-    locale = _EXTENDED_LANGUAGE_PATTERN.sub(r"\1", locale.lower())
+    locale = _EXTENDED_LANGUAGE_PATTERN.sub("zh", locale.lower())
     if not (match := _LOCALE_PATTERN.fullmatch(locale.replace("no_no_ny", "nn_no", 1))):
         return ""
     script = match[2] or match[4] or _SCRIPTS_BY_MODIFIER.get(match[5])

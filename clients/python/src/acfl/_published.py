@@ -18,7 +18,7 @@ import logging
 import math
 import os
 from collections.abc import Mapping
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, nullcontext, suppress
 from dataclasses import asdict, dataclass, field, replace
 
 from acfl._cache import Cache
@@ -176,12 +176,8 @@ def _open_state(state_file: str | os.PathLike[str]) -> State:
 def _decide_model(
     store: "_Store", evaluate: EvaluateFunction, locale: str, max_candidates: int
 ) -> None:
-    has_data = False
-
     def measure_loss(model: Parameters) -> float:
-        nonlocal has_data
         loss = compute_loss(evaluate, model)
-        has_data |= loss is not None and not math.isnan(loss)
         return loss if loss is not None and math.isfinite(loss) else math.inf
 
     def evaluate_body(body: bytes, sha256: str) -> _Evaluation:
@@ -210,8 +206,12 @@ def _decide_model(
     if incumbent is not None:
         evaluations["incumbent"] = evaluate_body(store.bodies["incumbent"], incumbent.sha256)
     losses = {source: evaluation.loss for source, evaluation in evaluations.items()}
+    if min(losses.values()) == math.inf:
+        if has_untried_model:
+            _decide_without_data(store, locale, candidates[0])
+        return
     offer: tuple[Group, bytes] | None = None
-    for group in new_groups if has_data else []:
+    for group in new_groups:
         body = store.fetch_body("incumbent", group.model)
         evaluation = evaluate_body(body, group.model.sha256)
         # The device rule's tolerance would make a device alternate between two similar groups.
@@ -219,16 +219,14 @@ def _decide_model(
         if is_eligible and evaluation.loss < losses.get("served", math.inf):
             offer, losses["served"] = (group, body), evaluation.loss
             evaluations["served"] = evaluation
-    if min(losses.values()) == math.inf:
-        if has_untried_model:
-            _decide_without_data(store, locale, candidates[0])
-        return
     source, excess = select_source(losses, incumbent.excess if incumbent else 1.0)
     store.stage_statistics(evaluations[source].sha256, evaluations[source].statistics)
     if offer is not None and source == "served":
         store.deploy_group(*offer, excess, tried)
     elif incumbent is not None and source == "incumbent":
-        store.save_choice(replace(incumbent, excess=excess), tried)
+        # A call that only adds the statistics needs no write, since the next one can repeat it.
+        with nullcontext() if has_untried_model else suppress(AcflError):
+            store.save_choice(replace(incumbent, excess=excess), tried)
     else:
         store.save_choice(None, tried)
 

@@ -167,10 +167,12 @@ public final class ModelSelector implements Closeable {
       losses.put(ModelSource.INITIAL, computeLoss(lossFunction, null, ModelSource.INITIAL));
       double incumbentLoss = incumbent == null ? Double.NaN : computeLoss(lossFunction, incumbent, ModelSource.INCUMBENT);
       losses.put(ModelSource.INCUMBENT, incumbentLoss);
-      boolean hasData = !losses.values().stream().allMatch(loss -> loss.isNaN());
+      if (losses.values().stream().noneMatch(Double::isFinite)) {
+        return selectWithoutLoss(candidates.groups().get(0));
+      }
       Manifest.Group offer = null;
       for (Manifest.Group group : candidates.groups()) {
-        if (hasData && !isIncumbent(group) && !isTried(group)) {
+        if (!isIncumbent(group) && !isTried(group)) {
           double loss = computeLoss(lossFunction, group, ModelSource.SERVED);
           // The device rule tolerates a slightly higher loss only for the next model of the same group.
           boolean isEligible = group.id() == ownId || !Double.isFinite(incumbentLoss) || loss < incumbentLoss;
@@ -180,16 +182,13 @@ public final class ModelSelector implements Closeable {
           }
         }
       }
-      if (losses.values().stream().noneMatch(Double::isFinite)) {
-        return selectWithoutLoss(candidates.groups().get(0));
-      }
       DeviceRule rule = DeviceRule.selectModel(losses, state.excess());
       Manifest.Group selected =
           rule.source() == ModelSource.SERVED ? offer : rule.source() == ModelSource.INCUMBENT ? incumbent : null;
       return deployModel(state.replaceChoice(selected, rule.excess(), candidates.tried()), rule.source());
     }
 
-    /** Is the choice of a device on whose data, if it has any, no model has a finite loss. */
+    /** Is the choice of a device on whose data, if it has any, no stored model has a finite loss. */
     private PublishedModel selectWithoutLoss(Manifest.Group first) throws IOException {
       if (manifest.needsLocalStatistics) {
         // Only a model that the device has evaluated leaves tried set.
