@@ -79,3 +79,6 @@ The idle side's worst distance in `TestNewDialectDoesNotTrainItsIdleLanguage` is
 
 **Cost against the unbounded wait.** A larger community that drifts is split from itself as in 0.4.0, and can lose its ID: `TestLargeCommunityThatDriftsAsAWholeKeepsItsGroup` and `TestCommunityThatDriftsOverDaysKeepsItsGroup` are expected failures.
 So can a dialect under a rate limit and a continuous drift. For that case `TestDialectsKeepTheirGroupsWhateverTheirLag` now demands that no group is merged and that each dialect has its own, and its former demand of unchanged IDs is an expected failure.
+
+**Since invitations follow their priority at low rates too** (`f8645f4b`), the client with the oldest signature is invited first. Dialects of 20 under that drift then keep their IDs with 6 of 6 seeds at 1 update an hour, and with 5 of 6 at 0.5, against 1 and 0 before.
+So the case of 0.5 has its former demand again. At 0.25, where a pass over the clients takes over three days, all 6 lose an ID, and that is now the expected failure.

@@ -38,6 +38,8 @@ type schedule struct {
 	isPaused bool
 	// dialectUpdatesPerHour, unless 0, is pacing.max_group_updates_per_hour for the dialects, whose devices then ask first.
 	dialectUpdatesPerHour float64
+	// losesIDs marks the expected failure.
+	losesIDs bool
 }
 
 // runLaggingDialects gives each of five young dialects a group beside a language, and then runs three days in which
@@ -84,8 +86,8 @@ func runLaggingDialects(t *testing.T, s schedule, isTrained bool) {
 		}
 		f.flushEpoch(1)
 	}
-	// Under a rate limit some clients do not report for days, which is the drift of TestCommunityThatDriftsOverDaysKeepsItsGroup.
-	mayChangeIDs, laterGroups := s.dialectUpdatesPerHour > 0, f.listGroups(all)
+	// Under a low rate limit some clients do not report for days, which is the drift of TestCommunityThatDriftsOverDaysKeepsItsGroup.
+	mayChangeIDs, laterGroups := s.losesIDs, f.listGroups(all)
 	for _, event := range f.backend.events[eventCount:] {
 		require.True(t, event.Successor == 0 || !slices.Contains(groups, event.Group) || mayChangeIDs && event.Type == api.EventRetire,
 			"group %d has ended at hour %.0f: %s", event.Group, event.TaskTimeSeconds/secondsPerHour, event.Evidence)
@@ -118,12 +120,13 @@ func (f *fleet) isInvited(device *fleetDevice) bool {
 
 func TestDialectsKeepTheirGroupsWhateverTheirLag(t *testing.T) {
 	for name, s := range map[string]schedule{
-		"any hour":      {activeHours: 24, probability: 0.2},
-		"nightly":       {activeHours: 4, probability: 0.8},
-		"sparse nights": {activeHours: 2, probability: 0.4},
-		"held updates":  {activeHours: 4, probability: 0.8, heldHours: 3},
-		"pause":         {activeHours: 24, probability: 0.2, isPaused: true},
-		"rate limit":    {activeHours: 24, probability: 0.2, dialectUpdatesPerHour: 0.5},
+		"any hour":       {activeHours: 24, probability: 0.2},
+		"nightly":        {activeHours: 4, probability: 0.8},
+		"sparse nights":  {activeHours: 2, probability: 0.4},
+		"held updates":   {activeHours: 4, probability: 0.8, heldHours: 3},
+		"pause":          {activeHours: 24, probability: 0.2, isPaused: true},
+		"rate limit":     {activeHours: 24, probability: 0.2, dialectUpdatesPerHour: 0.5},
+		"low rate limit": {activeHours: 24, probability: 0.2, dialectUpdatesPerHour: 0.25, losesIDs: true},
 	} {
 		// A group with a full centroid counts as trained, and its own measurements can then end it.
 		for _, isTrained := range []bool{false, true} {
