@@ -9,7 +9,7 @@ The same happened if a larger community of new clients arrived.
 
 **Invariant.** A child follows the publisher of its head only if that still has the clients for which the head was trained.
 
-**Fix.** The split compares the head's anchor with the two centroids. If the child's squared distance is under half the other, it sets one flag, and the child keeps its entry by the mechanism of a pause, until its own release.
+**Fix.** The split compares the head's anchor, and those of its publisher's periodic checkpoints, with the two centroids. If the child's squared distance is under half the other, it sets one flag, and the child keeps its entry by the mechanism of a pause, until its own release.
 The flag only has an effect while the head is inherited, and nothing clears it. An absent flag gives the former behavior, as does a cluster that still has a node of 0.4.0.
 
 | Other option | Why not |
@@ -18,7 +18,7 @@ The flag only has an effect while the head is inherited, and nothing clears it. 
 | Never follow the parent | Every client that moves to an ordinary child would get an earlier model of its former group, and a small child would miss its parent's early training |
 | Decide at each check-in, without a flag | The centroids move, so the offer could return from a later model to an earlier one |
 
-**What remains.** The updates before the split still train the common model: 100 new clients in one epoch moved it from 0.05 to 0.23, against 0.30 for local training. A client without a signature stays in the parent.
+**What remains.** The updates before the split still train the common model: 100 new clients in one epoch moved it from 0.05 to 0.23, against 0.30 for local training. Without loss reports, 200 at a distance of 1 move it to 0.37, which is an expected failure. A client without a signature stays in the parent.
 
 **Test.** `TestIdleSideOfASplitKeepsItsModelWithoutDeviceRule`. Without the fix, the distance of the offer rose to between 0.40 and 0.64 in the 12 cases whose idle side is the smaller.
 
@@ -27,11 +27,14 @@ The flag only has an effect while the head is inherited, and nothing clears it. 
 | How it showed | Cause | Result |
 |---|---|---|
 | The rollback of a merge returned an idle child whose offer went from 0.01 to 0.38 | The returned group had the successor's flag | A returned group always has the flag. `TestRollbackOfAMergeReturnsAnIdleChildWithItsModel` |
-| With 200 newcomers to 100 idle clients, the child still follows | A release before the split has the newcomers' anchor, although its model is still mostly the idle side's | **Open**: `TestIdleCommunityKeepsItsModelAfterABurstOfManyMoreNewClients` |
+| With 200 newcomers to 100 idle clients, the child still follows | A release before the split has the newcomers' anchor, although its model is still mostly the idle side's | The checkpoints' anchors count too. `TestIdleCommunityKeepsItsModelAfterABurstOfManyMoreNewClients` |
+| With distant newcomers, it gets the initial model | Its head is an earlier entry, but it kept the parent's latest, which does not cover it | It keeps its head. The same test |
 | An idle child of a young group stays at 0.32 to 0.53, while its parent's close dialect reaches 0.10 for it | The flag does not ask how far the head is trained | **A cost of the fix.** The clients keep the model that they had, as an idle larger side does in every release. Following took a trained model from 0.001 to 0.36 |
 
-Nothing stored shows how far a model is from convergence. A bound on the publisher's further mass, as for a folded head, would end at once when many new clients arrive.
-The order of arrivals would identify the newcomers, but also a language that first reports after its dialect's night, which would spread the third row to ordinary new tasks.
+Among 36 bursts of 100 to 400 newcomers beside 50 idle clients, at distances of 0.4 to 3, 24 ended at the dialect's or the initial model before the second and third rows were fixed. None does now.
 
-Never following was built, and would close the second row. But a client that moves from the parent to an ordinary child would get an earlier model of the parent, which [was a bug before](../model-registry.md#p3-for-clients-that-do-not-decide).
+Nothing stored shows how far a model is from convergence. A bound on the publisher's further mass, as for a folded head, would end at once when many new clients arrive.
+The order of arrivals would identify the newcomers, but also a language that first reports after its dialect's night, which would spread the last row to ordinary new tasks.
+
+Never following was built, and needs no flag. But a client that moves from the parent to an ordinary child would get an earlier model of the parent, which [was a bug before](../model-registry.md#p3-for-clients-that-do-not-decide).
 The first version had that flaw in 4 of 8 splits of two equal communities, hence the factor of a half: `TestChildWhoseSideTrainedTheHeadNoMoreThanTheOtherFollowsItsParent`.

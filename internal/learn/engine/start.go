@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/registry"
@@ -36,7 +37,12 @@ func (e *Editor) addChild(ctx context.Context, change grouping.Change, undone *F
 	if undone != nil && undone.hasCurrentEntry(e.state.Pool.GetSeed(change.Group)) {
 		offer = undone.Entry
 	}
-	child.Check.KeepsInheritedModel = e.state.hasPublishersFormerClients(change.Child, loaded.GetAnchor(offer.ID), offer.ID.Group)
+	if child.Check.KeepsInheritedModel, err = e.state.hasPublishersFormerClients(ctx, change.Child, offer); err != nil {
+		return err
+	}
+	if child.Check.KeepsInheritedModel && offer.ID != parent.Head.ID {
+		child.setPausedEntry(offer.ID) // The publisher's latest entry need not cover the child.
+	}
 	child.Checkpoints = e.state.listReturnedCheckpoints(undone, offer)
 	inheritedMass := e.state.getTrainedMass(change.Group)
 	e.editSeed(change.Child, func(state *grouping.SeedState) {
@@ -52,15 +58,27 @@ func (e *Editor) addChild(ctx context.Context, change grouping.Change, undone *F
 	return nil
 }
 
-// hasPublishersFormerClients reports whether anchor, which is nil or that of an entry of publisherID, is clearly nearer to the group id than to
-// that group. Two halves of one community are about equally near.
-// The larger side of a split stays in the parent, even if its clients have only just arrived or changed their data.
-func (s *State) hasPublishersFormerClients(id uint64, anchor []float32, publisherID uint64) bool {
-	measureSquaredDistance := func(seed *grouping.Seed) float64 {
-		return float64(tensor.SquaredDistance(anchor, seed.GetCentroid())) - seed.GetState().CentroidNoise
+// hasPublishersFormerClients reports whether the anchor of head, or that of a periodic checkpoint of its publisher, is clearly nearer to
+// the group id than to that publisher. The larger side of a split stays in the parent, even if its clients have only just arrived or
+// changed their data. They can have moved the anchor of head, which follows them sooner than its model.
+func (s *State) hasPublishersFormerClients(ctx context.Context, id uint64, head *registry.Entry) (bool, error) {
+	publisher := s.Groups[head.ID.Group]
+	if publisher == nil {
+		return false, nil
 	}
-	publisher := s.Pool.GetSeed(publisherID)
-	return anchor != nil && publisher != nil && 2*max(measureSquaredDistance(s.Pool.GetSeed(id)), 0) < measureSquaredDistance(publisher)
+	entries := []*registry.Entry{head}
+	for _, checkpoint := range publisher.Checkpoints {
+		if checkpoint.Fold == nil { // That of a fold can be of any age.
+			entries = append(entries, checkpoint.Entry)
+		}
+	}
+	loaded, err := registry.Registry{}.AddEntries(ctx, entries...)
+	return slices.ContainsFunc(loaded.ListAnchors(), func(anchor []float32) bool {
+		measureSquaredDistance := func(seed *grouping.Seed) float64 {
+			return float64(tensor.SquaredDistance(anchor, seed.GetCentroid())) - seed.GetState().CentroidNoise
+		}
+		return 2*max(measureSquaredDistance(s.Pool.GetSeed(id)), 0) < measureSquaredDistance(s.Pool.GetSeed(head.ID.Group))
+	}), err
 }
 
 // adoptOffer precedes the first release of a group with the initial model. If most of its updates were trained from

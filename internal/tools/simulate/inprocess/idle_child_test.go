@@ -69,11 +69,23 @@ func TestIdleSideOfASplitKeepsItsModelWithoutDeviceRule(t *testing.T) {
 	}
 }
 
-// The newcomers move the anchor of the last release before the split, so the head seems to be theirs.
+// The newcomers move the anchor of the last release before the split. If they are distant, that release does not cover the idle clients.
 func TestIdleCommunityKeepsItsModelAfterABurstOfManyMoreNewClients(t *testing.T) {
-	t.Parallel()
-	f, language, dialect := idleLanguageCase{idleCount: 30, newCount: 400, distance: 0.6}.createCommunities(t, false)
-	requireNoRise(xfail.Mark(t), f.trainDialect(language, dialect))
+	for _, distance := range []float64{dialectDistance, 1, 2} {
+		for _, reportsLosses := range []bool{false, true} {
+			t.Run(fmt.Sprintf("distance %v, reports losses %t", distance, reportsLosses), func(t *testing.T) {
+				t.Parallel()
+				f, language, dialect := idleLanguageCase{idleCount: 50, newCount: 200, distance: distance}.createCommunities(t, reportsLosses)
+				distances := f.trainDialect(language, dialect)
+				requireNoRise(t, distances)
+				// Without a trial, the newcomers' first epoch has already moved the model.
+				if distance == 1 && !reportsLosses {
+					requireBetterThanLocalOnly(xfail.Mark(t), distances[0])
+				}
+				requireBetterThanLocalOnly(t, distances[0])
+			})
+		}
+	}
 }
 
 func TestRollbackOfAMergeReturnsAnIdleChildWithItsModel(t *testing.T) {
