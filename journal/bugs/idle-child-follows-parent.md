@@ -18,7 +18,7 @@ The flag only has an effect while the head is inherited, and nothing clears it. 
 | Never follow the parent | Every client that moves to an ordinary child would get an earlier model of its former group, and a small child would miss its parent's early training |
 | Decide at each check-in, without a flag | The centroids move, so the offer could return from a later model to an earlier one |
 
-**What remains.** The updates before the split still train the common model: 100 new clients in one epoch moved it from 0.05 to 0.23, against 0.30 for local training. Without loss reports, 200 at a distance of 1 move it to 0.37, which is an expected failure. A client without a signature stays in the parent.
+**What remains.** The updates before the split still train the common model: 100 new clients in one epoch moved it from 0.05 to 0.23, against 0.30 for local training. Without loss reports, 200 at a distance of 1 move it to 0.37, which is an expected failure. On a cluster, that also happened with loss reports, in 2 of 3 runs at a distance of 1.5. A client without a signature stays in the parent.
 
 **Test.** `TestIdleSideOfASplitKeepsItsModelWithoutDeviceRule`. Without the fix, the distance of the offer rose to between 0.40 and 0.64 in the 12 cases whose idle side is the smaller.
 
