@@ -18,10 +18,11 @@ func (c *testCluster) sendUninvitedCheckIn(nodeID uint64, clientID string) error
 	return err
 }
 
-// publishSlowEpochs publishes two epochs of 15 s, on disks with room for a few hundred updates. All uploads go to node 1.
+// publishSlowEpochs publishes two epochs of 15 s, on disks with room for a few hundred updates.
 func (c *smallDiskCluster) publishSlowEpochs() {
 	c.contributeUpdate(1, 0, 0)
 	c.flushEpoch(1)
+	appliedCount := c.getCoordinator(1).GetStatus().AppliedUpdateCount
 	for id := range c.nodes {
 		c.setFreeBytes(id, c.getCoordinator(id).Capacity.Reserve.GetPublicationBytes()+(256<<10))
 	}
@@ -36,7 +37,7 @@ func (c *smallDiskCluster) publishSlowEpochs() {
 		require.Value(c.getCoordinator(1).Ledger.RequestSeal(c.ctx, 0, false))
 		time.Sleep(15 * time.Second)
 		setFailing(false)
-		for c.getCoordinator(1).GetStatus().AppliedUpdateCount <= uint64(marker) {
+		for c.getCoordinator(1).GetStatus().AppliedUpdateCount < appliedCount+uint64(marker) {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
@@ -52,10 +53,9 @@ func runAfterSlowEpochs(t *testing.T, test func(*smallDiskCluster)) {
 func TestUninvitedRoundsAreLimitedBeforeTheirUploadsArrive(t *testing.T) {
 	runAfterSlowEpochs(t, func(c *smallDiskCluster) {
 		const checkInCount = 300
-		// Node 2 has a third of the rate.
-		rate, admittedCount := c.getCoordinator(2).Capacity.GetLimit().UpdatesPerSecond, 0
+		rate, admittedCount := c.getCoordinator(1).Capacity.GetLimit().UpdatesPerSecond, 0
 		for index := range checkInCount {
-			if err := c.sendUninvitedCheckIn(2, fmt.Sprint("uninvited", index)); err == nil {
+			if err := c.sendUninvitedCheckIn(1, fmt.Sprint("uninvited", index)); err == nil {
 				admittedCount++
 			} else {
 				c.expectCode(err, api.CodeOverloaded)
@@ -63,7 +63,7 @@ func TestUninvitedRoundsAreLimitedBeforeTheirUploadsArrive(t *testing.T) {
 		}
 		require.True(c, rate < checkInCount/2 && 0 < admittedCount && float64(admittedCount) <= 3+rate,
 			"%d of %d simultaneous check-ins were admitted at a limit of %.0f a second", admittedCount, checkInCount, rate)
-		require.Value(c.getCoordinator(2).AdmitUpload(c.ctx, "uninvited0", 1))
+		require.Value(c.getCoordinator(1).AdmitUpload(c.ctx, "uninvited0", 1))
 	})
 }
 
@@ -156,7 +156,7 @@ func TestCheckInsThatBeginNoRoundUseNoRate(t *testing.T) {
 
 // A client may know only one endpoint.
 func TestNodeThatGetsAllUploadsAdmitsTheWholeRate(t *testing.T) {
-	const secondCount, requestsPerSecond = 4, 50
+	const secondCount, requestsPerSecond = 4, 250
 	for name, beginRound := range map[string]func(c *smallDiskCluster, nodeID uint64, marker int) bool{
 		"uninvited": func(c *smallDiskCluster, nodeID uint64, marker int) bool {
 			return c.sendUninvitedCheckIn(nodeID, fmt.Sprint("client", marker)) == nil
@@ -165,7 +165,19 @@ func TestNodeThatGetsAllUploadsAdmitsTheWholeRate(t *testing.T) {
 			return c.sendAsk(nodeID, marker).Deferral == ""
 		},
 	} {
-		runAfterSlowEpochs(t, func(c *smallDiskCluster) {
+		runWithSmallDisks(t, func(c *smallDiskCluster) {
+			for batch := range 6 {
+				var uploads sync.WaitGroup
+				for index := range 100 {
+					clientID := fmt.Sprint("earlier", batch, "-", index)
+					ticket := c.checkInWithLocale(clientID, "", encodeBody(0, -1)).Ticket
+					uploads.Go(func() {
+						c.sendUpload(1, api.UploadRequest{ClientID: clientID, Sequence: 1, Ticket: ticket, ExampleCount: 1, Body: encodeBody(0, 0)})
+					})
+				}
+				uploads.Wait()
+			}
+			c.publishSlowEpochs()
 			var admittedCounts [2]float64
 			var allowedCount float64
 			// The first second fills the bursts.
