@@ -6,6 +6,8 @@
 
 **Fix.** The list has no bound. Only an operator's rollback adds to it, so it grows no faster than the events, which are never deleted either.
 
+The list of discarded versions had the same bound, so an update from such a model got its full weight, as the independent tester `quotas` (a model) showed. It has none either.
+
 **Cost.** Two entry IDs in the group's record for each withdrawal, and one comparison in each check-in that names an incumbent.
 
 **Test.** `TestWithdrawalOutlastsAnyNumberOfLaterRollbacks`.

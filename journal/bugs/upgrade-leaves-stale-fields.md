@@ -9,8 +9,9 @@
 | The samples, weights and next sums of a metric | It limits the count to 2,000 and keeps the squared weights, so a mean of 0.3 from 50,000 clients was shown as 0.25 ± 0.18. Its rows can repeat a client of the next batch, which then has too few | **Fixed:** until format 6 a metric has the running mean of 0.4.0 |
 | `Gain.pending`, `bounded_gains` | It adds no trial to the lag, and keeps the bounds when it changes the runner-up. Either can permit a merge | **Fixed:** no measurement is bounded until format 6 |
 | `vote_lag_sum` | It ends a measurement and keeps the sum | Too large a lag only prevents a merge. Too small a one equals the absence |
-| `paused_entry`, `statistics_clients`, `public_statistics_client_count` | | Never written in format 5 |
+| `paused_entry`, `statistics_clients`, `public_statistics_client_count`, `restored_client_count` | | Never written in format 5 |
 | `is_repetition`, `FoldRecord` | It replaces whole trials and checkpoints | Facts that cannot change. After its `restore --replace`, a `separated_child` that has a new ID counts as ended, so no rollback duplicates it |
+| `keeps_inherited_model`, `replaced_mass` | It neither clears the first nor fades the second | The first is a fact about the group's creation, and the second only ranks locales for a replacement |
 | `folded_children` | It drops them in a fold and a rollback, and does not renumber them in a replacement | A descent stays true. An origin with its former ID lies only in a withdrawal of all its group's entries |
 | `excluded_share`, `excluded_at` | It records no new share | A stale share expires by its time, and only delays a retirement |
 | `Contributors.min_count` | It follows a changed setting | After a raise the stale value withholds a model, which the absent one does not. Lowering and raising it under one such owner publishes what 0.4.0 would |

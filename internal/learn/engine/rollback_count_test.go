@@ -21,4 +21,5 @@ func TestWithdrawalOutlastsAnyNumberOfLaterRollbacks(t *testing.T) {
 	c.applyOperation(api.Operation{Type: api.EventMerge, Group: 2, Successor: 1})
 	deployment := c.selectModel(1, registry.Client{Signature: []float32{0, 10}, Decides: true, Incumbent: withdrawn})
 	require.True(t, deployment.IsIncumbentWithdrawn, "entry %v is no longer withdrawn", withdrawn)
+	require.True(t, c.Pool.IsModelDiscarded(2, withdrawn.Version), "an update from entry %v has its full weight again", withdrawn)
 }

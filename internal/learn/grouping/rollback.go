@@ -1,15 +1,11 @@
 package grouping
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
 	"github.com/acfl/acfl/internal/learn/aggregator"
 )
-
-// maxDiscardedRanges bounds the rollbacks that one seed remembers.
-const maxDiscardedRanges = 64
 
 // DiscardModels returns the pool after a rollback of the live group id. The models that the group served
 // in the versions [firstVersion, endVersion) are discarded, and so are its unreleased updates. restoredMass is that of DiscardedRange, or nil.
@@ -33,10 +29,9 @@ func (p *Pool) DiscardVersionRange(holder, group, firstVersion, endVersion uint6
 	})
 }
 
+// addDiscardedRanges drops none, since a ticket can outlast any number of rollbacks. Only an operator's rollback creates one.
 func (s *SeedState) addDiscardedRanges(ranges ...*DiscardedRange) {
-	all := slices.Concat(s.DiscardedRanges, ranges)
-	slices.SortStableFunc(all, func(a, b *DiscardedRange) int { return cmp.Compare(a.EndVersion, b.EndVersion) })
-	s.DiscardedRanges = all[max(0, len(all)-maxDiscardedRanges):]
+	s.DiscardedRanges = slices.Concat(s.DiscardedRanges, ranges)
 }
 
 // markDiscardedBases sets IsBaseDiscarded in each update that needs it, and never clears it. The ranges of all seeds count, since

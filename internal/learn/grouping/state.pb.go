@@ -74,7 +74,7 @@ type SeedState struct {
 	// Set from an operator's merge of distant groups until the next split. The centroid is then the plain
 	// mean of distant clusters, and neither a spare nor a boundary takes a cluster away from it.
 	Composite bool `protobuf:"varint,23,opt,name=composite,proto3" json:"composite,omitempty"`
-	// The latest rollbacks of the group and of the groups that it took over, oldest first.
+	// The rollbacks of the group and of the groups that it took over.
 	DiscardedRanges []*DiscardedRange `protobuf:"bytes,60,rep,name=discarded_ranges,json=discardedRanges,proto3" json:"discarded_ranges,omitempty"`
 	// Set by the engine, in a task with running statistics.
 	StatisticsRound *StatisticsRound `protobuf:"bytes,61,opt,name=statistics_round,json=statisticsRound,proto3" json:"statistics_round,omitempty"`
