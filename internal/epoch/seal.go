@@ -8,7 +8,6 @@ import (
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
-	"github.com/acfl/acfl/internal/storage/payload"
 )
 
 const (
@@ -16,7 +15,7 @@ const (
 	// stretches, up to maxStretchedInterval, until the steps take 1/intervalPerDuration of the time.
 	intervalPerDuration  = 5
 	maxStretchedInterval = 8 * time.Second
-	// These estimate the time in which a busy node replicates an upload. The second is half of a small request's timeout.
+	// These estimate the time in which a node replicates an upload. The second is half of a request's timeout.
 	minUploadBytesPerSecond = 4 << 20
 	maxUploadDuration       = 2500 * time.Millisecond
 )
@@ -58,14 +57,12 @@ func (d *driver) computeInterval() time.Duration {
 
 func (d *driver) waitUntilSealIsDue(ctx context.Context, intervalEnd time.Time) *ledger.View {
 	for {
-		view, openTime, dueTime := d.Ledger.GetView(), d.Ledger.GetOpenTime(), intervalEnd
+		view, dueTime := d.Ledger.GetView(), intervalEnd
 		if milliseconds, isRequested := view.GetRequestedMilliseconds(); isRequested {
-			if requestedTime := openTime.Add(time.Duration(milliseconds) * time.Millisecond); requestedTime.Before(dueTime) {
+			duration := max(time.Duration(milliseconds)*time.Millisecond, d.getMinEpochDuration())
+			if requestedTime := d.Ledger.GetOpenTime().Add(duration); requestedTime.Before(dueTime) {
 				dueTime = requestedTime
 			}
-		}
-		if earliestTime := openTime.Add(d.getMinEpochDuration()); dueTime.Before(earliestTime) {
-			dueTime = earliestTime
 		}
 		if view.Control.Sealed != nil || ctx.Err() != nil || !time.Now().Before(dueTime) {
 			return view
@@ -76,16 +73,14 @@ func (d *driver) waitUntilSealIsDue(ctx context.Context, intervalEnd time.Time) 
 	}
 }
 
-// getMinEpochDuration returns how long an epoch stays open, whatever the interval and the requests. An upload fails if it
+// getMinEpochDuration returns how long an epoch stays open although its seal is requested. An upload fails if it
 // outlasts the epoch after that of its stamp, and an empty epoch takes no time to publish, whatever the model's size.
 func (d *driver) getMinEpochDuration() time.Duration {
 	state := d.Catalog.GetLoaded()
 	if state == nil {
 		return 0
 	}
-	uploadBytes := 4 * state.Task.ParameterCount
-	busyDuration := min(time.Duration(uploadBytes)*time.Second/minUploadBytesPerSecond, maxUploadDuration)
-	return max(busyDuration, payload.EstimateReplicationDuration(uploadBytes))
+	return min(time.Duration(4*state.Task.ParameterCount)*time.Second/minUploadBytesPerSecond, maxUploadDuration)
 }
 
 // buildSeal counts the time up to countedTime, and the oldest pending advance.

@@ -6,7 +6,7 @@
 
 | Bug | Why the check missed it | Check | Rewrite |
 |---|---|---|---|
-| A weight that is used through `partial`, a list or a transposed view was a constant: a loss of 1.93 instead of 0.04. A gradient hook was dropped | The reference ran through the same replacement of the module's attributes | No input may share memory with a constant or another input, or have a hook | None |
+| A weight that is used through `partial`, a list or a transposed view was a constant: a loss of 1.93 instead of 0.04. A gradient hook was dropped | The reference ran through the same replacement of the module's attributes | No trainable tensor may share an element with a constant or another input, or have a hook | None |
 | LayerNorm gave NaN at 9,900 ± 2, also when written out, because the runtime fuses it | No draw had an offset | Operators get values around 300 | It centers first, and a square is a product |
 | `atan2(0, -1)` was -π | All arguments had one scale | Operators get rounded values | By `atan` |
 | `x[:16]` failed, or was ignored, above 16 rows. `roll` was wrong for 2 rows | The trace assumes under 16 rows, and is still right for 16 | 2 and 3 rows, and one more than each boundary | None |
@@ -17,7 +17,10 @@
 
 **Failed attempt.** I took the slice for a fault of its backward pass, and rewrote that. The graph then ran, and was silently wrong: the forward pass had lost the slice too.
 
-**Cost.** No case that had passed is refused now. A LayerNorm takes two more passes over its input, and a max pool two copies.
+**Regressions.** The checks refused none of the 351 cases that had passed, but the independent tester `exports` (a model) found three kinds of valid model that they did refuse:
+a GroupNorm of 250,000 values, whose float32 mean is inexact at 300; interleaved or frozen tensors, since address ranges were compared; and a top-k metric with ties on padding. Each check is narrower now, and has a test.
+
+**Cost.** By that tester, on a loaded machine, a gradient takes up to 13% longer, and the loss of a CNN with max pools 1.3 to 1.7 times as long.
 
 **Left.** NaN through `amax` and `sign`, an empty mean, and the tails of `erfc` and `tanh`, whose absolute error of 1e-7 a logarithm amplifies. Drawing NaN would refuse every `amax`; they have an expected failure.
 `topk` breaks ties in another order, which PyTorch does not define either.

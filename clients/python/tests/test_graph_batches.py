@@ -134,7 +134,7 @@ def test_export_refuses_what_differs_for_another_row_count(function, row_count):
         export_graph(Affine(), lambda module, x: function(module(x)).sum(1), torch.randn(4, WIDTH))
 
 
-@pytest.mark.parametrize("reference", ["partial", "penalty", "view", "hook", "tie"])
+@pytest.mark.parametrize("reference", ["partial", "penalty", "view", "hook", "tie", "buffer"])
 def test_export_refuses_parameter_use_that_the_trace_misses(reference):
     module = Affine()
     scale, decayed = partial(torch.mul, module.weight), [module.weight]
@@ -143,23 +143,58 @@ def test_export_refuses_parameter_use_that_the_trace_misses(reference):
         module.weight.register_hook(lambda gradient: 0 * gradient)
     if reference == "tie":
         module.tied = nn.Parameter(view)
+    if reference == "buffer":
+        module.register_buffer("tied", module.weight.detach()[::2], persistent=False)
     function = {
         "partial": lambda x: scale(x),
         "penalty": lambda x: x + 1e-9 * decayed[0].square().sum(),
         "view": lambda x: x[:, 1:] * view,
         "hook": lambda x: x,
+        "buffer": lambda x: x[:, ::2] * module.tied,
         "tie": lambda x: x[:, 1:] * module.tied,
     }[reference]
     with pytest.raises(ValueError, match="'weight'"):
         export_graph(module, lambda module, x: function(module(x)).sum(1), torch.ones(2, WIDTH))
 
 
-def test_separate_parameters_of_one_buffer_are_exported():
-    module, buffer = Affine(), torch.linspace(1, 2, 2 * WIDTH)
-    module.weight, module.bias = map(nn.Parameter, buffer.chunk(2))
-    batch, compute_row_losses = torch.ones(2, WIDTH), lambda module, x: module(x).sum(1)
+def test_interleaved_and_frozen_tensors_are_exported():
+    module, table, scale = Affine(), torch.linspace(1, 2, 2 * WIDTH), torch.linspace(2, 3, WIDTH)
+    module.weight, module.bias = nn.Parameter(table[::2]), nn.Parameter(table[1::2])
+    module.register_buffer("scale", scale)
+    batch, compute_row_losses = torch.ones(2, WIDTH), lambda module, x: (scale * module(x)).sum(1)
     content = export_graph(module, compute_row_losses, batch)
     assert_graph_matches(module, compute_row_losses, content, batch)
+
+
+def test_normalization_of_many_values_is_exported():
+    def compute_row_losses(module, x):
+        return module(x).relu().mean((1, 2))
+
+    torch.manual_seed(0)
+    module, batch = nn.GroupNorm(1, 128), torch.randn(2, 128, 2000)
+    content = export_graph(module, compute_row_losses, batch)
+    assert_graph_matches(module, compute_row_losses, content, batch)
+
+
+def test_metric_with_ties_on_padding_is_exported():
+    def compute_logits(module, tokens):
+        return module(tokens[:, :-1]).flatten(0, 1), tokens[:, 1:].flatten()
+
+    def compute_token_losses(module, tokens):
+        return functional.cross_entropy(*compute_logits(module, tokens), reduction="none")
+
+    def compute_metrics(module, tokens):
+        logits, labels = compute_logits(module, tokens)
+        return {"top3": (logits.topk(3).indices == labels[:, None]).any(1)}
+
+    torch.manual_seed(0)
+    embedding = nn.Embedding(20, 32, padding_idx=0).requires_grad_(False)
+    module = nn.Sequential(embedding, nn.Linear(32, 20, bias=False))
+    batch = torch.randint(1, 20, (4, 33))
+    content = export_graph(module, compute_token_losses, batch, compute_metrics)
+    parameters = {name: tensor.numpy() for name, tensor in module.state_dict().items()}
+    outputs, _ = next(acfl.Graph(content).run_batches(Mode.METRICS, parameters, [batch.numpy()]))
+    assert outputs["metric.top3"][0] == compute_metrics(module, batch)["top3"].sum()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check draws no such value")

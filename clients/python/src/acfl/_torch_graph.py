@@ -116,16 +116,15 @@ class _Passes(torch.nn.Module):
             raise ValueError(f"a graph cannot run the gradient hooks of {names}; remove them")
 
     def check_independence(self, constants: Sequence[torch.Tensor]) -> None:
-        """Raise ValueError if an input of the graph shares memory with another, or a constant."""
-        tensors = [(name.removeprefix(TENSOR_PREFIX), item) for name, item in self._tensors.items()]
-        ranges = [(name, _get_memory_range(item)) for name, item in tensors]
-        ranges += [("a list, a closure or a view", _get_memory_range(item)) for item in constants]
-        for index, (name, memory) in enumerate(ranges[: len(tensors)]):
-            for other_name, other in ranges[index + 1 :]:
-                if max(memory.start, other.start) < min(memory.stop, other.stop):
+        """Raise ValueError if a trainable tensor shares an element with any other of the graph."""
+        others = [*self._tensors.items(), *(("a list, closure or view", x) for x in constants)]
+        for name in self.trainable_names:
+            for other_name, other in others:
+                if other_name != name and _has_shared_element(self._tensors[name], other):
                     raise ValueError(
-                        f"the tensor {name!r} is also used through {other_name}, which a graph "
-                        "would not update with it; read it from the module in each call"
+                        f"the tensor {name.removeprefix(TENSOR_PREFIX)!r} is also used through "
+                        f"{other_name.removeprefix(TENSOR_PREFIX)}, which a graph would not update "
+                        "with it; read it from the module in each call"
                     )
 
     def create_inputs(self, row_count: int) -> Tensors:
@@ -209,10 +208,18 @@ def _is_weight(tensor: torch.Tensor) -> bool:
     return isinstance(tensor, torch.nn.Parameter) and tensor.is_floating_point()
 
 
-def _get_memory_range(tensor: torch.Tensor) -> range:
-    sizes = zip(tensor.shape, tensor.stride(), strict=True)
-    span = 1 + sum((size - 1) * stride for size, stride in sizes) if tensor.numel() else 0
-    return range(tensor.data_ptr(), tensor.data_ptr() + span * tensor.element_size())
+def _has_shared_element(left: torch.Tensor, right: torch.Tensor) -> bool:
+    if left.untyped_storage().data_ptr() != right.untyped_storage().data_ptr():
+        return False
+    is_used = torch.zeros(left.untyped_storage().nbytes(), dtype=torch.bool)
+
+    def select_first_bytes(tensor: torch.Tensor) -> torch.Tensor:
+        size = tensor.element_size()
+        strides = [size * stride for stride in tensor.stride()]
+        return is_used.as_strided(tensor.shape, strides, size * tensor.storage_offset())
+
+    select_first_bytes(left).fill_(True)
+    return bool(select_first_bytes(right).any())
 
 
 def _count_rows(items: Mapping[str, Any]) -> int:
@@ -273,6 +280,9 @@ def _check_graph(
             inputs[name] = inputs[name] + _CHECK_NOISE_SCALE * noise
         arrays = {name: tensor.numpy() for name, tensor in inputs.items()}
         for mode, function in functions.items():
+            # Padding causes ties, whose order is undefined but changes a metric such as top-k.
+            if is_varied and mode == Mode.METRICS:
+                continue
             try:
                 expected = {name: item.numpy(force=True) for name, item in function(inputs).items()}
             except (RuntimeError, ValueError, IndexError):

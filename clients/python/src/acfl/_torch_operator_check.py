@@ -24,6 +24,8 @@ aten = torch.ops.aten
 _FLOAT_SCALES = (0.0, 1e-3, 1.0, 10.0, 30.0, 100.0, 1e4)
 # Values of the scale 1 around this mean reveal a variance that is a difference of squares.
 _FLOAT_OFFSET = 300.0
+# The float32 sum of more such values is inexact by itself.
+_MAX_OFFSET_VALUE_COUNT = 2**16
 _INTEGER_BIT_COUNTS = (1, 2, 8, 25, 31, 32, 33, 54, 63)
 # Draws of each scale repeat until they have this many values.
 _MIN_VALUE_COUNT = 64
@@ -185,7 +187,9 @@ def _draw_arguments(examples: Sequence[torch.Tensor]) -> Iterator[list[torch.Ten
     if floats:
         cases += [(floats, scale, torch.clone) for scale in _FLOAT_SCALES]
         # Rounding gives ties, and zeros beside other values.
-        cases += [(floats, 1, lambda x: x.round() + 0), (floats, 1, lambda x: x + _FLOAT_OFFSET)]
+        cases.append((floats, 1, lambda x: x.round() + 0))
+        if max(examples[index].numel() for index in floats) <= _MAX_OFFSET_VALUE_COUNT:
+            cases.append((floats, 1, lambda x: x + _FLOAT_OFFSET))
     for indices in [[index] for index in integers] + [integers] * (len(integers) > 1):
         cases += [(indices, 2**bit_count, torch.clone) for bit_count in _INTEGER_BIT_COUNTS]
     for indices, scale, transform in cases:
