@@ -72,3 +72,25 @@ There, both versions had single seconds with a p99 above 300 ms. A regression is
 
 With the larger model, the median user time is 4% higher, the download 10%, the bytes to peers 8%, the allocations 14% and the peak memory 12%, each outside the range of 0.4.0. The p99 is 6% lower.
 The versions are again in different phases: 8f6d0984 ends with 50 groups, and 0.4.0 with 60 to 68. But 8f6d0984 now has fewer events in the window, so these runs do not show that earlier settling explains the additional bytes.
+
+## The fixes up to eaead638, with asks
+
+`scripts/measure-load` ran alternately with both versions on an idle machine of 32 shared cores: 12 nodes, 50 groups, a cold start, and pooled connections. Unlike above, each round begins with an ask, as in the libraries.
+The windows were 20 s after 12 s, and 30 s after 18 s. All 12 runs were verified, and no check-in was refused, dropped or abandoned. The first pair waited most for its host's processors.
+
+| Load | Figure | b99ea91f | eaead638 |
+|---|---|---|---|
+| 50,000 parameters, 2,000 a second | Processor time, ms | 4.8, 3.9, 4.0 | 4.4, 4.0, 3.8 |
+| | p50, ms | 93, 76, 76 | **111, 105, 103** |
+| | p99, ms | 251, 211, 159 | **432, 270, 196** |
+| | Acknowledged within 250 ms, % | 99.0, 100, 100 | 96.3, 98.4, 99.6 |
+| | Groups at the end, of 50 | 50, 53, 51 | 76, 53, 51 |
+| 1.4 million parameters, 330 a second | Processor time, ms | 12.0, 11.3, 10.1 | **13.2, 12.4, 12.6** |
+| | p50, ms | 68, 68, 66 | **89, 89, 89** |
+| | p99, ms | 101, 104, 90 | **152, 130, 134** |
+| | Sent to peers, MB | 0.53, 0.55, 0.55 | 0.64, 0.63, 0.70 |
+| | Peak memory of the nodes, GB | 8.3, 8.4, 8.6 | 10.7, 11.4, 11.3 |
+| | Groups at the end, of 50 | 116, 103, 100 | 52, 52, 61 |
+
+A round takes 20 to 30 ms longer. The likely cause is [the ask's linearizable read](bugs/ask-reads-stale-state.md), which waits for one more batch: the load without asks had no such difference, and on four nodes a4d1951b and a later build both had 26 ms against 22.
+The larger model's runs are again in different phases: 0.4.0 had folded few of its redundant groups yet. That may explain the bytes and the memory, but was not shown.

@@ -8,6 +8,7 @@ import (
 	"github.com/acfl/acfl/internal/base/syncutil"
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
+	"github.com/acfl/acfl/internal/storage/payload"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 	// stretches, up to maxStretchedInterval, until the steps take 1/intervalPerDuration of the time.
 	intervalPerDuration  = 5
 	maxStretchedInterval = 8 * time.Second
-	// These estimate the time in which a node replicates an upload. The second is half of a request's timeout.
+	// These estimate the time in which a node replicates an upload. The second is half of a small request's timeout.
 	minUploadBytesPerSecond = 4 << 20
 	maxUploadDuration       = 2500 * time.Millisecond
 )
@@ -47,12 +48,22 @@ func (d *driver) sealEpoch(ctx context.Context) error {
 	return err
 }
 
-// computeInterval does not stretch the interval if the groups that became due meanwhile could exceed the limit of one epoch.
+// computeInterval stretches the interval for slow steps, and so that the largest upload can be replicated in one epoch.
+// It does not if the groups that became due meanwhile could exceed the limit of one epoch.
 func (d *driver) computeInterval() time.Duration {
 	if d.scheduler.isNearLimit {
 		return d.Interval
 	}
-	return max(d.Interval, min(intervalPerDuration*d.lastStepDuration, maxStretchedInterval))
+	return max(d.Interval, min(intervalPerDuration*d.lastStepDuration, maxStretchedInterval),
+		payload.EstimateReplicationDuration(d.getMaxUploadBytes()))
+}
+
+// getMaxUploadBytes returns the size of an f32 update, or 0 before the task is loaded.
+func (d *driver) getMaxUploadBytes() int {
+	if state := d.Catalog.GetLoaded(); state != nil {
+		return 4 * state.Task.ParameterCount
+	}
+	return 0
 }
 
 func (d *driver) waitUntilSealIsDue(ctx context.Context, intervalEnd time.Time) *ledger.View {
@@ -76,11 +87,7 @@ func (d *driver) waitUntilSealIsDue(ctx context.Context, intervalEnd time.Time) 
 // getMinEpochDuration returns how long an epoch stays open although its seal is requested. An upload fails if it
 // outlasts the epoch after that of its stamp, and an empty epoch takes no time to publish, whatever the model's size.
 func (d *driver) getMinEpochDuration() time.Duration {
-	state := d.Catalog.GetLoaded()
-	if state == nil {
-		return 0
-	}
-	return min(time.Duration(4*state.Task.ParameterCount)*time.Second/minUploadBytesPerSecond, maxUploadDuration)
+	return min(time.Duration(d.getMaxUploadBytes())*time.Second/minUploadBytesPerSecond, maxUploadDuration)
 }
 
 // buildSeal counts the time up to countedTime, and the oldest pending advance.

@@ -6,11 +6,14 @@
 
 **Invariant.** Each limit on an upload's duration grows with its bytes.
 
-**Fix.** A request gets a second for each 4 MiB, up to 30 s. `payload.EstimateReplicationDuration`, at 10 MiB a second, extends the store call. The shortest epoch, which had applied only to requested seals and ended at 2.5 s, now applies to all, and covers an `f32` update.
+**Fix.** A request gets a second for each 4 MiB, up to 30 s. `payload.EstimateReplicationDuration`, at 10 MiB a second, extends the store call. The interval stretches to that time for an `f32` update.
 A later stamp for a large payload would have needed no longer epoch, but the ledger relies on no stamp exceeding its epoch. Delaying the seal only while such an upload runs would have needed a new message.
 
-**Cost.** With the default interval, an epoch lasts 2.5 s instead of 2 from 2.6 million parameters, and more from 6.6 million: 12.8 s for the largest model. A flush waits for that too.
+**Failed attempt.** The first fix made that time the minimum of every epoch. The independent tester `resets` (a model) showed that it capped the steps: a flush of 27 groups of the largest model took 343 s instead of 53.
+So it is now one more reason of the existing stretch, which neither a flush nor a backlog of steps waits for.
+
+**Cost.** The default interval grows from 5.2 million parameters, to 12.8 s for the largest model. **Left.** During a flush or such a backlog, a large upload over a slow link can still fail, and is repeated.
 
 **Result.** The tester's script accepted no upload before, and now most, in 13 to 17 s each. One still failed, on a loaded machine, and the saturated node handed over its leadership.
 
-**Test.** `TestLargeUploadIsAcceptedOverSlowLinks` fails without either the longer request or the longer epoch. `TestTimeoutCoversTheReplicationOfALargeBody` holds the request's bounds.
+**Test.** `TestLargeUploadIsAcceptedOverSlowLinks` fails without either the longer request or the longer epoch. `TestFlushOfLargeModelDoesNotWaitForTheStretchedInterval` fails with the first fix. `TestTimeoutCoversTheReplicationOfALargeBody` holds the request's bounds.

@@ -12,9 +12,9 @@ import (
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
-// The body takes longer than a small request may, and than many intervals.
-func TestLargeUploadIsAcceptedOverSlowLinks(t *testing.T) {
-	const parameterCount, bytesPerSecond = 14 << 20, 10 << 20
+// runWithLargeUpload passes an upload that takes longer than a small request may at 10 MiB/s, and than many intervals.
+func runWithLargeUpload(t *testing.T, test func(*testCluster, api.UploadRequest)) {
+	const parameterCount = 14 << 20
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
 		c.configureNodes(func(o *Options) { o.EpochInterval, o.Grouping.InitialSeeds = 250*time.Millisecond, 1 })
@@ -30,9 +30,24 @@ func TestLargeUploadIsAcceptedOverSlowLinks(t *testing.T) {
 		builder.AddFloats("w", []int{parameterCount}, values, tensor.F32)
 		request := c.prepareUpload(1, 0, 0)
 		request.Body = builder.Encode()
-		c.network.LimitBandwidth([]string{"host1"}, []string{"host2", "host3"}, bytesPerSecond)
+		test(c, request)
+	})
+}
+
+func TestLargeUploadIsAcceptedOverSlowLinks(t *testing.T) {
+	runWithLargeUpload(t, func(c *testCluster, request api.UploadRequest) {
+		c.network.LimitBandwidth([]string{"host1"}, []string{"host2", "host3"}, 10<<20)
 		startTime := time.Now()
 		c.sendUpload(1, request)
-		require.True(t, time.Since(startTime) > 5*time.Second, "the upload took only %v", time.Since(startTime))
+		require.True(c, time.Since(startTime) > 5*time.Second, "the upload took only %v", time.Since(startTime))
+	})
+}
+
+func TestFlushOfLargeModelDoesNotWaitForTheStretchedInterval(t *testing.T) {
+	runWithLargeUpload(t, func(c *testCluster, _ api.UploadRequest) {
+		c.flushEpoch(1)
+		startTime := time.Now()
+		c.flushEpoch(1)
+		require.True(c, time.Since(startTime) < 3*time.Second, "the flush took %v", time.Since(startTime))
 	})
 }
