@@ -14,6 +14,6 @@ So it is now one more reason of the existing stretch, which neither a flush nor 
 
 **Cost.** The default interval grows from 5.2 million parameters, to 12.8 s for the largest model. **Left.** During a flush or such a backlog, a large upload over a slow link can still fail, and is repeated.
 
-**Result.** The tester's script accepted no upload before, and now most, in 13 to 17 s each. One still failed, on a loaded machine, and the saturated node handed over its leadership.
+**Result.** The tester's script accepted no upload before, and now 6 of 6, in 12 to 15 s each. With the first fix one had failed, on a loaded machine.
 
 **Test.** `TestLargeUploadIsAcceptedOverSlowLinks` fails without either the longer request or the longer epoch. `TestFlushOfLargeModelDoesNotWaitForTheStretchedInterval` fails with the first fix. `TestTimeoutCoversTheReplicationOfALargeBody` holds the request's bounds.
