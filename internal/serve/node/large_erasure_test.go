@@ -1,3 +1,7 @@
+// The race detector takes minutes for the buffers of these tests.
+
+//go:build !race
+
 package node
 
 import (
