@@ -29,7 +29,7 @@ The flag only has an effect while the head is inherited, and nothing clears it. 
 | The rollback of a merge returned an idle child whose offer went from 0.01 to 0.38 | The returned group had the successor's flag | A returned group always has the flag. `TestRollbackOfAMergeReturnsAnIdleChildWithItsModel` |
 | With 200 newcomers to 100 idle clients, the child still follows | A release before the split has the newcomers' anchor, although its model is still mostly the idle side's | The checkpoints' anchors count too. `TestIdleCommunityKeepsItsModelAfterABurstOfManyMoreNewClients` |
 | With distant newcomers, it gets the initial model | Its head is an earlier entry, but it kept the parent's latest, which does not cover it | It keeps its head. The same test |
-| An idle child of a young group stays at 0.32 to 0.53, while its parent's close dialect reaches 0.10 for it | The flag does not ask how far the head is trained | **A cost of the fix.** The clients keep the model that they had, as an idle larger side does in every release. Following took a trained model from 0.001 to 0.36 |
+| An idle child of a young group stays at 0.32 to 0.53, while its parent's close dialect reaches 0.10 for it | The flag does not ask how far the head is trained | **An open regression**: `TestIdleChildOfAHardlyTrainedGroupBeatsLocalTraining`. The fix stays, since the former bug was worse. The clients keep the model that they had, as an idle larger side does in every release. Following took a trained model from 0.001 to 0.36 |
 
 Among 36 bursts of 100 to 400 newcomers beside 50 idle clients, at distances of 0.4 to 3, 24 ended at the dialect's or the initial model before the second and third rows were fixed. None does now.
 

@@ -20,11 +20,15 @@ func (r *errorRecorder) Errorf(format string, arguments ...any) {
 }
 
 // listViolations runs h as TestRandomHistoriesKeepEveryGuarantee does, up to its first violation.
-func listViolations(h *history) []string {
+func listViolations(h *history, isFormat5 bool) []string {
 	recorder := &errorRecorder{TB: h.t}
 	h.t = recorder
 	for epoch := 0; epoch < historyEpochCount && len(recorder.messages) == 0; epoch++ {
-		if h.runCheckedEpoch(h.drawUpdates()); h.random.IntN(6) == 0 {
+		updates := h.drawUpdates()
+		for index := range updates {
+			updates[index].IsFormat5 = isFormat5
+		}
+		if h.runCheckedEpoch(updates); h.random.IntN(6) == 0 {
 			h.applyRandomOperation()
 		}
 	}
@@ -32,8 +36,13 @@ func listViolations(h *history) []string {
 }
 
 func TestPredictionDoesNotRaiseTheLossOfATinyGroup(t *testing.T) {
-	violations := listViolations(newHistory(t, 57))
+	violations := listViolations(newHistory(t, 57), false)
 	require.True(t, len(violations) == 0, "%v", violations)
+}
+
+func TestReleaseWithTheWeightsOfFormat5DoesNotRaiseTheLossOfANewGroup(t *testing.T) {
+	violations := listViolations(newHistory(t, 1), true)
+	require.True(xfail.Mark(t), len(violations) == 0, "%v", violations)
 }
 
 // The rounding step of the trained parameters is 1, which absorbs most of a release.
@@ -44,7 +53,7 @@ func TestNoClientDominatesAReleaseOfADivergedModel(t *testing.T) {
 		h.optimum[index] += offset
 		h.InitialModel.(Values)[index] += offset
 	}
-	violations := listViolations(h)
+	violations := listViolations(h, false)
 	require.True(t, len(violations) == 0 || strings.Contains(violations[0], "of the change's squared norm"), "%v", violations)
 	require.True(xfail.Mark(t), len(violations) == 0, "%v", violations)
 }

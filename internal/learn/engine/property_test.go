@@ -60,7 +60,7 @@ func TestRandomHistoriesKeepEveryGuarantee(t *testing.T) {
 	randomSeeds = append(randomSeeds, 212, 682, 163, 596)
 	// In this one, a folded buffer once blocked the releases of a damped successor.
 	randomSeeds = append(randomSeeds, 184)
-	// In these, the child of an honest group once started from a faulty group's model.
+	// In these, only a faulty group's entry covers the child of an honest group.
 	randomSeeds = append(randomSeeds, 20, 129)
 	for randomSeed := range *historyCount {
 		randomSeeds = append(randomSeeds, randomSeed)

@@ -88,6 +88,21 @@ func TestIdleCommunityKeepsItsModelAfterABurstOfManyMoreNewClients(t *testing.T)
 	}
 }
 
+func TestIdleChildOfAHardlyTrainedGroupBeatsLocalTraining(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	other := f.addCommunity(f.drawPoint(nil, 1), 60, 0)
+	f.trainUntilGrouped(other)
+	language := f.addCommunity(f.drawPoint(nil, 1), 60, 0)
+	f.runRounds(1, 0.1, language)
+	f.runRounds(1, 0.1, &fleetCommunity{devices: language.devices[:20]})
+	dialect := &fleetCommunity{optimum: f.drawPoint(language.optimum, 0.25)}
+	moveDevices(language, dialect, 36)
+	f.trainDialect(language, dialect)
+	requireBetterThanLocalOnly(t, language.measureDistance(f.getAssignment(dialect.devices[0]).Parameters))
+	requireBetterThanLocalOnly(xfail.Mark(t), f.measureError(language))
+}
+
 func TestRollbackOfAMergeReturnsAnIdleChildWithItsModel(t *testing.T) {
 	t.Parallel()
 	f, language, dialect := idleLanguageCase{idleCount: 40, changedCount: 60, distance: 0.6}.createCommunities(t, false)
