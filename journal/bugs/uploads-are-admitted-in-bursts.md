@@ -21,6 +21,20 @@ The burst must not vanish when the rate falls, since the admitted rounds still u
 
 The backlog alone would leave almost no burst after an empty epoch.
 
+`scripts/measure_zone_loss.py` ran at half the groups and parameters, with links of 100 Mbit/s, 0.4 cores and 1,300 MiB of disk a node, and 110 uploads offered.
+These are the 150 s with a zone down and two starved nodes, in their order. All were verified. The machine had a load of 35 to 84 on 32 cores, and other tests shared the runs' six, so only large differences count.
+
+| Build | Uploads/s | Worst 10 s | p99, s | Refusals |
+|---|---|---|---|---|
+| Before, `a4d1951b` | 97 | 19 | 11.5 | 6,670 |
+| After, `aa5a18c5` | 103 | 52 | 10.3 | 6,464 |
+| After, with `--paced` | 69 | 0 | 59 | 10,081 |
+| Before, with `--paced` | 51 | 0 | 95 | 20,187 |
+| After | 109 | 70 | 6.1 | 188 |
+| Before | 90 | 1 | 13.4 | 10,325 |
+
+The paced fleet offers three times as much, and saturated the links before the fault in both builds. That is the known issue of saturated links.
+
 **Failed attempt.** I first kept a bucket for uploads beside that for rounds, both at one rate. The second forgets what exceeds its burst, so the first filled, and refused thousands of uploads a second.
 
 **Cost.** After a fall of the rate, only two bursts of the invited phones pass at the former rate. They used to pass at up to 1.5 times the new one for any time.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/acfl/acfl/api"
@@ -81,6 +82,7 @@ type Coordinator struct {
 	attempts       attemptGenerator
 	acceptQueue    chan *pendingAccept
 	queue          *requestQueue
+	commitBytes    *semaphore.Weighted
 	quotaRefusals  prometheus.Counter
 	deployments    *prometheus.CounterVec
 	pacer          pacing.Pacer
@@ -103,7 +105,7 @@ func New(options Options) *Coordinator {
 	coordinator := &Coordinator{
 		Options: options, collectorSlot: make(chan struct{}, 1), acceptQueue: make(chan *pendingAccept, maxAcceptBatchLength),
 	}
-	coordinator.queue = newRequestQueue()
+	coordinator.queue, coordinator.commitBytes = newRequestQueue(), semaphore.NewWeighted(maxCommitBytes)
 	coordinator.quorum.Store(new(context.Background()))
 	coordinator.quotaRefusals = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "acfl_quota_refusals_total",

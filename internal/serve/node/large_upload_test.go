@@ -1,7 +1,10 @@
 package node
 
 import (
+	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +17,10 @@ import (
 
 // runWithLargeUpload passes an upload that takes longer than a small request may at 10 MiB/s, and than many intervals.
 func runWithLargeUpload(t *testing.T, test func(*testCluster, api.UploadRequest)) {
-	const parameterCount = 14 << 20
+	runWithUploadOfSize(t, 14<<20, test)
+}
+
+func runWithUploadOfSize(t *testing.T, parameterCount int, test func(*testCluster, api.UploadRequest)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, testNodeCount)
 		c.configureNodes(func(o *Options) { o.EpochInterval, o.Grouping.InitialSeeds = 250*time.Millisecond, 1 })
@@ -49,5 +55,33 @@ func TestFlushOfLargeModelDoesNotWaitForTheStretchedInterval(t *testing.T) {
 		startTime := time.Now()
 		c.flushEpoch(1)
 		require.True(c, time.Since(startTime) < 3*time.Second, "the flush took %v", time.Since(startTime))
+	})
+}
+
+// The links carry about three of these bodies in a second, so all together would outlast the timeout.
+func TestConcurrentLargeUploadsAreAcceptedOrRefused(t *testing.T) {
+	const uploadCount = 24
+	runWithUploadOfSize(t, 4<<20, func(c *testCluster, large api.UploadRequest) {
+		c.network.LimitBandwidth([]string{"host1"}, []string{"host2", "host3"}, 20<<20)
+		var requests []api.UploadRequest
+		for marker := range uploadCount {
+			request := large
+			request.ClientID = fmt.Sprint("large", marker)
+			request.Ticket = c.checkInWithLocale(request.ClientID, "", encodeBody(0, -1)).Ticket
+			requests = append(requests, request)
+		}
+		var uploads sync.WaitGroup
+		var acceptedCount atomic.Int64
+		for _, request := range requests {
+			uploads.Go(func() {
+				if _, err := c.getCoordinator(1).Upload(c.ctx, request); err == nil {
+					acceptedCount.Add(1)
+				} else {
+					c.expectCode(err, api.CodeOverloaded)
+				}
+			})
+		}
+		uploads.Wait()
+		require.True(c, acceptedCount.Load() >= 3, "%d of %d uploads were accepted", acceptedCount.Load(), uploadCount)
 	})
 }
