@@ -4,10 +4,14 @@
 
 **Cause.** A restore under another name copied the clients that count towards the next publication, so both tasks spent the same ones.
 
-**Fix.** Such a restore records its own version as each group's last publication. The existing rule then requires 100 clients that the copy has applied itself. No ledger rule changes.
+**Fix.** Such a restore, and every `restore --replace`, restarts each group's count of clients. The existing rule then requires 100 clients that the task has applied itself. No ledger rule changes.
+
+**Failed attempt.** At first the copy recorded its version as each group's last publication. That needed format 6, so it missed a rolling upgrade, and it missed the promotion of a copy by `--replace`. The independent tester `quotas` (a model) showed both, the latter with `replace_publishes_close_model.py`.
+
+**Not covered.** The open mean of the running statistics is copied, so the next means of the two tasks can share clients. This was not examined.
 
 **Cost.** A copy publishes nothing at first. Letting it continue from the original's last public model would still share the clients between that model and the backup.
 
 **In the same place.** A named task that was restored as `default` got its model's ID, as the independent tester `console` (a model) read in the code. Devices and publishers then took it for any earlier default task of that model. It now gets a random ID.
 
-**Tests.** `TestCopyOfATaskPublishesOnlyTheModelsOfItsOwnClients` and `TestRestoreAsTheDefaultTaskGivesANewTaskID`.
+**Tests.** `TestCopyOfATaskPublishesOnlyTheModelsOfItsOwnClients`, `TestReplacementPublishesOnlyTheModelsOfLaterClients` and `TestRestoreAsTheDefaultTaskGivesANewTaskID`.

@@ -8,6 +8,6 @@
 
 **Rejected.** Deleting the inventory first frees too little, and forgets the deleted tasks.
 
-**Cost.** An earlier backup that loses its marker and an object, but not its manifest, reads as deleted. The loss of the latest one is still reported.
+**Cost.** An earlier backup that loses its marker and an object, but not its manifest, reads as deleted. The loss of the latest one is still reported. `TestEarlierBackupWithoutItsMarkerAndAnObjectIsLost` is an expected failure.
 
 **Tests.** `TestInterruptedDeletionInAFullStoreIsNoLoss` ends the deletion at each operation. `TestExactlyTheBackupsThatNoCommandHasDeletedAreLost` now also omits the inventory around it, and passed 600 seeds.

@@ -16,3 +16,6 @@ At first every lower ID counted as recorded, although a slower run can complete 
 **Cost.** One rare case reports a deleted backup as lost, until the next backup: a command that is overtaken by a later one between its manifest and its deletions, if the later one's inventory stays.
 
 **Tests.** `TestVerificationReportsLossOfEarlierBackup` was an expected failure. `TestExactlyTheBackupsThatNoCommandHasDeletedAreLost` runs random histories, and removes each backup in turn.
+
+**Still open.** The independent tester `quotas` (a model) showed the overtaken command with `overtaken_backup_reports_loss.py`; `TestDeletionByAnOvertakenRunIsNoLoss` is an expected failure.
+Letting only a command settle its own manifest would end it, but a killed command's count would then excuse real losses for as long as its backup is kept.

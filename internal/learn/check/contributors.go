@@ -83,3 +83,11 @@ func (c *Contributors) DropUpdates() {
 		c.Clients, c.Versions, c.CandidateVersion = nil, nil, 0
 	}
 }
+
+// RestartCount states that no present model or update counts towards a publication. A restore needs it, because the task of
+// its backup can publish a model of the same clients. c may be nil.
+func (c *Contributors) RestartCount() {
+	if c.DropUpdates(); c != nil {
+		c.FrozenVersion, c.PassedVersion, c.HeadVersion = 0, 0, 0
+	}
+}

@@ -36,6 +36,7 @@ func (s *State) Renumber(newIDs map[uint64]uint64, version uint64, taskTime floa
 			group.CreatedVersion = version
 		}
 		grouping.ShiftTimes(group.Check, elapsedSeconds)
+		group.Check.Contributors.RestartCount()
 		if gain := group.Check.Gain; gain != nil {
 			gain.RunnerUp = cmp.Or(newIDs[gain.RunnerUp], gain.RunnerUp)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/acfl/acfl/internal/cluster/ledger"
 	"github.com/acfl/acfl/internal/cluster/ledger/ledgerpb"
 	"github.com/acfl/acfl/internal/cluster/ledger/replicated"
+	"github.com/acfl/acfl/internal/learn/check"
 	"github.com/acfl/acfl/internal/migration"
 	"github.com/acfl/acfl/internal/storage/backup/backuppb"
 	"github.com/acfl/acfl/internal/storage/blob"
@@ -82,10 +83,10 @@ func Restore(ctx context.Context, target Target, input io.Reader, now time.Time)
 	}
 	state.Task.Restores = append(state.Task.Restores[max(0, len(state.Task.Restores)+1-maxRestoreCount):], record)
 	state.Generation, state.Stamp, state.Task.Namespace, state.FirstOmittedEpochs = control.Generation, stamp, namespace, nil
-	if isCopy := cmp.Or(state.Task.Name, api.DefaultTaskName) != target.Name; isCopy && replica.GetView().HasFormat6() {
-		separateCopy(state, target.Name)
-	} else {
-		catalog.BindTask(state.Task, target.Name)
+	if cmp.Or(state.Task.Name, api.DefaultTaskName) != target.Name {
+		if err := separateCopy(state, target.Name, replica.GetView().HasFormat6()); err != nil {
+			return 0, err
+		}
 	}
 	decoded, err := store.DecodeCreation(ctx, state)
 	if err == nil {
@@ -106,17 +107,21 @@ func Restore(ctx context.Context, target Target, input io.Reader, now time.Time)
 }
 
 // separateCopy makes state a new task called name, whose original can continue beside it.
-func separateCopy(state *ledgerpb.CreateTask, name string) {
+func separateCopy(state *ledgerpb.CreateTask, name string, hasFormat6 bool) error {
 	catalog.BindTask(state.Task, name)
-	// That gives a default task the ID of its model, which an earlier default task can have had.
-	catalog.AssignRandomID(state.Task)
-	// The original can publish any model of the clients so far, so the copy needs its own clients.
-	state.Task.Publications = nil
-	for _, seed := range state.Catalog.Seeds {
-		if !seed.Spare {
-			state.Task.Publications = append(state.Task.Publications, &ledgerpb.Publication{Group: seed.Id, Version: state.Catalog.Version})
-		}
+	// That gives a default task the ID of its model, which release 0.4.0 requires, but an earlier default task can have had.
+	if hasFormat6 {
+		catalog.AssignRandomID(state.Task)
 	}
+	for _, seed := range state.Catalog.Seeds {
+		checkState, err := check.UnmarshalState(seed.Check)
+		if err != nil {
+			return fmt.Errorf("%w: seed %d: %w", ErrInvalid, seed.Id, err)
+		}
+		checkState.Contributors.RestartCount()
+		seed.Check = check.MarshalState(checkState)
+	}
+	return nil
 }
 
 // loadBackup stores the chunks of input, and returns its state once the whole backup is valid. It calls visitEntries concurrently.

@@ -75,6 +75,21 @@ func TestCopyOfATaskPublishesOnlyTheModelsOfItsOwnClients(t *testing.T) {
 	require.True(t, len(trial.publishEntries(directory)) == 1, "the copy withholds a model of %d further clients", 2*roundClientCount)
 }
 
+func TestReplacementPublishesOnlyTheModelsOfLaterClients(t *testing.T) {
+	source, target, directory := startTrainedTask(t), startTrainedTask(t), t.TempDir()
+	source.runRounds(2)
+	require.True(t, len(source.publishEntries(t.TempDir())) == 1, "the source task has no public model")
+	source.runRounds(1)
+	var backup bytes.Buffer
+	require.NoError(t, source.admin.Backup(t.Context(), &backup))
+	require.Value(target.admin.Replace(t.Context(), &backup))
+	for range 2 {
+		require.True(t, len(target.publishEntries(directory)) == 0, "a model of fewer than %d further clients is public", 2*roundClientCount)
+		target.runRounds(1)
+	}
+	require.True(t, len(target.publishEntries(directory)) == 1, "the task withholds a model of %d further clients", 2*roundClientCount)
+}
+
 func TestAllDirectoriesTogetherKeepTheirModelsApart(t *testing.T) {
 	task := startTrainedTask(t)
 	ctx, admin, runRounds, publishEntries := t.Context(), task.admin, task.runRounds, task.publishEntries

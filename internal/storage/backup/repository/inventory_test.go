@@ -12,6 +12,7 @@ import (
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/storage/blob"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // Commands with random values of keepCount run in turn, and some end before they write the inventory.
@@ -144,4 +145,37 @@ func TestOnlyADamagedReplacementOfTheInventoryFailsItsWrite(t *testing.T) {
 		})
 		require.True(t, (err != nil) == isDamaged, "isDamaged is %t, and the error %v", isDamaged, err)
 	}
+}
+
+// writeRecordedBackup adds a backup of the live task without deletions, and writes the inventory.
+func writeRecordedBackup(t *testing.T, store memoryStore, version uint64) string {
+	task := newLargeTask(version)
+	task.series = Series{TaskID: "task"}
+	id := require.Value(store.getRepository().WriteBackup(t.Context(), task.writeBackup, 0)).ID
+	require.NoError(t, WriteInventory(t.Context(), store, map[string]Change{api.DefaultTaskName: {BackupID: id}},
+		func(context.Context) (api.TaskList, error) {
+			return api.TaskList{Tasks: []api.TaskSummary{{Name: api.DefaultTaskName, TaskID: "task"}}}, nil
+		}))
+	return id
+}
+
+func TestDeletionByAnOvertakenRunIsNoLoss(t *testing.T) {
+	store, task := newMemoryStore(), testTask{series: Series{TaskID: "task"}}
+	writeRecordedBackup(t, store, 0)
+	require.Value(store.getRepository().WriteBackup(t.Context(), task.writeBackup, 2))
+	writeRecordedBackup(t, store, 1)
+	deletedIDs := require.Value(store.getRepository().Prune(t.Context(), []Series{task.series}, 2))
+	require.True(t, len(deletedIDs) == 1, "%v are deleted, expected 1", deletedIDs)
+	lostIDs := require.Value(ReadContents(t.Context(), store)).FindTask(api.DefaultTaskName).LostIDs
+	require.True(xfail.Mark(t), len(lostIDs) == 0, "%v are lost", lostIDs)
+}
+
+func TestEarlierBackupWithoutItsMarkerAndAnObjectIsLost(t *testing.T) {
+	store := newMemoryStore()
+	id := writeRecordedBackup(t, store, 0)
+	writeRecordedBackup(t, store, 1)
+	delete(store.objects, store.getRepository().getRunKey(id+markerSuffix))
+	delete(store.objects, store.findKey("version 0"))
+	lostIDs := require.Value(ReadContents(t.Context(), store)).FindTask(api.DefaultTaskName).LostIDs
+	require.True(xfail.Mark(t), slices.Equal(lostIDs, []string{id}), "%v are lost, expected %s", lostIDs, id)
 }
