@@ -16,6 +16,7 @@ import (
 
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // startProxyForHandler starts nginx in front of handler, which has the certificate of a node.
@@ -91,13 +92,9 @@ func TestNginxSkipsNodeAfterItsFailure(t *testing.T) {
 
 // A paused node keeps its established connections open, so proxy_connect_timeout does not apply to them.
 func TestNginxTimesOutSilentNodeBeforeClientDoes(t *testing.T) {
-	// A node with slow disks takes up to 30 s for an upload, and nginx must wait for that.
-	const slowUploadPath, slowUploadDuration = "/tasks/emoji/v1/clients/device/updates/2", 20 * time.Second
 	var requestedPaths sync.Map
 	p := startProxyForHandler(t, func(_ http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == slowUploadPath {
-			time.Sleep(slowUploadDuration)
-		} else if _, isRepeated := requestedPaths.LoadOrStore(request.URL.Path, true); !isRepeated {
+		if _, isRepeated := requestedPaths.LoadOrStore(request.URL.Path, true); !isRepeated {
 			select {
 			case <-request.Context().Done():
 			case <-t.Context().Done():
@@ -110,7 +107,7 @@ func TestNginxTimesOutSilentNodeBeforeClientDoes(t *testing.T) {
 	for methodAndPath, expectedStatus := range map[string]int{
 		"GET /v1/task": 200, "GET /v1/models/name": 200, "GET /v1/groups/1/model": 504, "GET /v1/clients/device/updates/latest": 504,
 		"PUT /v1/clients/device/updates/1": 504, "POST /v1/clients/device/evaluations": 504,
-		"POST /tasks/emoji/v1/clients/a%2Fb/checkins": 504, "PUT " + slowUploadPath: 200,
+		"POST /tasks/emoji/v1/clients/a%2Fb/checkins": 504,
 		"GET /v1/clients/device/tasks": 504, "POST /v1/clients/device/metrics": 504,
 	} {
 		requests.Go(func() {
@@ -127,6 +124,20 @@ func TestNginxTimesOutSilentNodeBeforeClientDoes(t *testing.T) {
 		})
 	}
 	requests.Wait()
+}
+
+// A node with slow disks or links takes up to 30 s for an upload.
+func TestNginxWaitsForSlowUpload(t *testing.T) {
+	p := startProxyForHandler(t, func(_ http.ResponseWriter, request *http.Request) {
+		select {
+		case <-request.Context().Done():
+		case <-time.After(30 * time.Second):
+		}
+	})
+	reply := require.Value(p.transport.RoundTrip(require.Value(
+		http.NewRequestWithContext(t.Context(), http.MethodPut, "https://127.0.0.1/v1/clients/device/updates/1", nil))))
+	require.NoError(t, reply.Body.Close())
+	require.True(xfail.Mark(t), reply.StatusCode == http.StatusOK, "the status is %d, expected 200", reply.StatusCode)
 }
 
 func TestNginxAcceptsWhatNodeAccepts(t *testing.T) {

@@ -1,12 +1,18 @@
-# nginx's timeouts did not match a node's
+# nginx's timeouts do not match a node's
 
-**Found by** the independent testers `links` and `buckets` (models).
+## Two client routes had the operators' timeout (fixed)
 
-**How it showed.** A node may take 30 s for an upload, but nginx answered with a 504 after 15 s, which cancels the upload. The longer timeout for slow disks caused that.
-A client's task list and metrics had the operators' timeout of 10 minutes, so a paused node held them for over 40 s. 0.4.0 has that too.
+**Found by** the independent tester `buckets` (a model). 0.4.0 has it too.
 
-**Fix.** Uploads get 35 s, and the two routes 15 s. Reports keep 15 s, since they wait for only half as many fsyncs as an upload.
+A client's task list and metrics had a timeout of 10 minutes, so a paused node held them for over 40 s. They now have 15 s.
+`TestNginxTimesOutSilentNodeBeforeClientDoes` has both routes, and failed before.
 
-**Cost.** A paused node delays an upload on an established connection by 35 s instead of 15.
+## A slow upload is cancelled (open)
 
-**Test.** `TestNginxTimesOutSilentNodeBeforeClientDoes` has the three cases, and failed before. It now takes 35 s.
+**Found by** the independent tester `links` (a model), by reading. A node may take 30 s for an upload, but nginx answers with a 504 after 15 s, which cancels it.
+That takes fsyncs of at least 2 s, or a body of over 60 MiB on a slow link. In 0.4.0 the node itself gave up after 5 s.
+
+**Failed attempt.** I gave uploads 35 s, and the test passed. But nginx cannot tell a slow node from a paused one, so that broke the promise that a paused node delays a request by at most 15 s.
+A pause is by far the more common case, so I reverted it. A timeout by `Content-Length` would miss slow disks and resumed uploads.
+
+**Test.** `TestNginxWaitsForSlowUpload` is an expected failure.
