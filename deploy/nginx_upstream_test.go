@@ -108,7 +108,7 @@ func TestNginxTimesOutSilentNodeBeforeClientDoes(t *testing.T) {
 		"GET /v1/task": 200, "GET /v1/models/name": 200, "GET /v1/groups/1/model": 504, "GET /v1/clients/device/updates/latest": 504,
 		"PUT /v1/clients/device/updates/1": 504, "POST /v1/clients/device/evaluations": 504,
 		"POST /tasks/emoji/v1/clients/a%2Fb/checkins": 504,
-		"GET /v1/clients/device/tasks": 504, "POST /v1/clients/device/metrics": 504,
+		"GET /v1/clients/device/tasks":                504, "POST /v1/clients/device/metrics": 504,
 	} {
 		requests.Go(func() {
 			method, path, _ := strings.Cut(methodAndPath, " ")
@@ -134,9 +134,10 @@ func TestNginxWaitsForSlowUpload(t *testing.T) {
 		case <-time.After(30 * time.Second):
 		}
 	})
-	reply := require.Value(p.transport.RoundTrip(require.Value(
-		http.NewRequestWithContext(t.Context(), http.MethodPut, "https://127.0.0.1/v1/clients/device/updates/1", nil))))
-	require.NoError(t, reply.Body.Close())
+	reply, err := p.transport.RoundTrip(require.Value(
+		http.NewRequestWithContext(t.Context(), http.MethodPut, "https://127.0.0.1/v1/clients/device/updates/1", nil)))
+	require.NoError(t, err)
+	defer reply.Body.Close()
 	require.True(xfail.Mark(t), reply.StatusCode == http.StatusOK, "the status is %d, expected 200", reply.StatusCode)
 }
 
