@@ -6,7 +6,11 @@
 
 **Invariant.** A restore admits a task whose groups the disks would never force it to retire.
 
-**Fix.** A restore omits the plan's headroom for payloads and outages, which is at least a fifth. What remains covers the complete history and three epochs, so the rule that retires groups does not apply.
+**Fix.** A restore omits the plan's headroom for payloads, which is a fifth. What remains covers the complete history, three epochs and an outage, so the rule that retires groups does not apply.
+
+**Failed attempt.** I first omitted the space for an outage too. A review (by a model) showed that this weakened the promise that the groups fit with a third of the voters down.
+
+**Open.** From six voters on, an outage needs about all of that headroom, so the bug remains there (`TestTwelveNodesRestoreATaskSlightlyAboveItsPlan`). The cause would have to go: splits should use the lowest recent limit, and folds be checked.
 
 **Cost.** A task that is restored into that headroom can accept a lower rate, and splits only by replacing a group.
 

@@ -29,7 +29,7 @@ var ErrDiskTooSmall = errors.New("the disks are too small")
 type Plan struct {
 	// DiskBytes is the space that a majority of the voters has for the task.
 	DiskBytes int64
-	// OmitsHeadroom leaves only what keeps a task's groups from being retired for lack of space.
+	// OmitsHeadroom plans no space for payloads and garbage. The groups, the epochs and an outage still fit.
 	OmitsHeadroom bool
 
 	epoch epochDemand
@@ -62,10 +62,11 @@ func (p Plan) CountNodeBytes(groupCount int) int64 {
 	epoch := p.epoch
 	epoch.groupCount = groupCount
 	blobBytes := int64(groupCount)*p.groupBytes + plannedEpochCount*epoch.boundEpochBytes(math.MaxInt)
+	headroomBytes := blobBytes / headroomDivisor
 	if p.OmitsHeadroom {
-		return p.taskBytes + blobBytes
+		headroomBytes = 0
 	}
-	return p.taskBytes + blobBytes + max(blobBytes/headroomDivisor, int64(groupCount)*p.outageBytes)
+	return p.taskBytes + blobBytes + max(headroomBytes, int64(groupCount)*p.outageBytes)
 }
 
 // CheckGroupCount returns an error that names both sizes, unless the disks carry groupCount groups.

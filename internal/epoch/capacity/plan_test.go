@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 func TestPlanOfManyLargeGroupsIsLinearAndUnderThreeModelsEach(t *testing.T) {
@@ -22,4 +23,20 @@ func TestPlanOfManyLargeGroupsIsLinearAndUnderThreeModelsEach(t *testing.T) {
 		"the plan of %d bytes has no room for an outage beside the %d of the groups", nodeBytes, storedBytes)
 	doubledBytes := plan.CountNodeBytes(2 * groupCount)
 	require.True(t, doubledBytes <= 2*nodeBytes, "twice the groups raise the plan from %d to %d bytes", nodeBytes, doubledBytes)
+}
+
+func TestRestoreKeepsTheSpaceForAnOutage(t *testing.T) {
+	_, state := computeReserve(1)
+	plan := NewPlan(state, 0, 12, 0)
+	plan.OmitsHeadroom = true
+	storedBytes := 240 * state.GetFootprint().GroupBytes / 6
+	require.True(t, plan.CountNodeBytes(240) > storedBytes*3/2,
+		"the plan of %d bytes has no room for an outage beside the %d of the groups", plan.CountNodeBytes(240), storedBytes)
+}
+
+func TestTwelveNodesRestoreATaskSlightlyAboveItsPlan(t *testing.T) {
+	_, state := computeReserve(1)
+	plan := NewPlan(state, 0, 12, 0)
+	plan.DiskBytes, plan.OmitsHeadroom = plan.CountNodeBytes(240), true
+	require.NoError(xfail.Mark(t), plan.CheckGroupCount(247))
 }

@@ -2,11 +2,11 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -288,18 +288,21 @@ func TestSimultaneousCreationsShareTheDisks(t *testing.T) {
 		}
 		blockBlobs(true)
 		var creations sync.WaitGroup
-		var groupCount atomic.Int64
-		for _, name := range []string{"first", "second"} {
-			creations.Go(func() {
-				if task := c.selectTask(name); task.tryCreateDenseTask(parameterCount) == nil {
-					_, count := task.getPlan()
-					groupCount.Add(int64(count))
-				}
-			})
+		tasks, errs := []*testCluster{c.selectTask("first"), c.selectTask("second")}, make([]error, 2)
+		for index, task := range tasks {
+			creations.Go(func() { errs[index] = task.tryCreateDenseTask(parameterCount) })
 			time.Sleep(time.Second)
 		}
 		blockBlobs(false)
 		creations.Wait()
-		require.True(xfail.Mark(c.T), groupCount.Load() < 16, "the tasks have %d groups on disks that carry about 8", groupCount.Load())
+		time.Sleep(3 * time.Second)
+		var planErr error
+		for index, task := range tasks {
+			if errs[index] == nil {
+				plan, groupCount := task.getPlan()
+				planErr = errors.Join(planErr, plan.CheckGroupCount(groupCount))
+			}
+		}
+		require.NoError(xfail.Mark(c.T), planErr)
 	})
 }

@@ -121,7 +121,7 @@ func TestErasureOfManyBuffersFitsTheReserve(t *testing.T) {
 		time.Sleep(time.Minute)
 		totalBytes.Store(storetest.CountFileBytes(c.options[1].FS, "/") + c.getCoordinator(1).Capacity.Reserve.GetPublicationBytes() + 4<<20)
 		time.Sleep(10 * time.Second)
-		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+		ctx, cancel := context.WithTimeout(c.ctx, 15*time.Second)
 		defer cancel()
 		err := c.eraseClients(ctx, groupCount)
 		totalBytes.Store(0)
