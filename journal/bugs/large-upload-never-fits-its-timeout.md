@@ -12,7 +12,8 @@ A later stamp for a large payload would have needed no longer epoch, but the led
 **Failed attempt.** The first fix made that time the minimum of every epoch. The independent tester `resets` (a model) showed that it capped the steps: a flush of 27 groups of the largest model took 343 s instead of 53.
 So it is now one more reason of the existing stretch, which neither a flush nor a backlog of steps waits for.
 
-**Cost.** The default interval grows from 5.2 million parameters, to 12.8 s for the largest model. **Left.** During a flush or such a backlog, a large upload over a slow link can still fail, and is repeated.
+**Cost.** The default interval grows from 5.2 million parameters, to 12.8 s for the largest model. **Left.** During a flush or such a backlog, a large upload over a slow link can still fail, and is repeated. That has an expected failure.
+The new test file had replaced one of the same name; the reviewer of the tests (a model) noticed, and that test is back as `upload_space_test.go`.
 
 **Result.** The tester's script accepted no upload before, and now 6 of 6, in 12 to 15 s each. With the first fix one had failed, on a loaded machine.
 

@@ -9,6 +9,6 @@ Reporting progress from the noise would not have sufficed: owners without a rele
 
 **Cost.** In such an epoch, an owner that hangs but answers its pings is replaced that much later: 6 s at 6.4 million parameters.
 
-**Left.** A core that needs over 30 s for one group's noise still raises the alarm.
+**Left.** A core that needs over 30 s for one group's noise still raises the alarm, and uploads are refused: `TestSlowNoiseRefusesNoUpload` is an expected failure.
 
 **Test.** `TestNoiseOfLargePrivateModelFailsNoAttempt`. Its first version slept for 6 s, and passed without the fix: a call is suspect only after the whole timeout of 10 s.

@@ -13,6 +13,7 @@ import (
 	"github.com/acfl/acfl/client"
 	"github.com/acfl/acfl/internal/learn/tensor"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 // runWithLargeUpload passes an upload that takes longer than a small request may at 10 MiB/s, and than many intervals.
@@ -83,5 +84,20 @@ func TestConcurrentLargeUploadsAreAcceptedOrRefused(t *testing.T) {
 		}
 		uploads.Wait()
 		require.True(c, acceptedCount.Load() >= 3, "%d of %d uploads were accepted", acceptedCount.Load(), uploadCount)
+	})
+}
+
+func TestLargeUploadIsAcceptedOverSlowLinksDuringFlushes(t *testing.T) {
+	runWithLargeUpload(t, func(c *testCluster, request api.UploadRequest) {
+		c.flushEpoch(1)
+		c.network.LimitBandwidth([]string{"host1"}, []string{"host2", "host3"}, 10<<20)
+		var uploadError error
+		var uploading sync.WaitGroup
+		uploading.Go(func() { _, uploadError = c.getCoordinator(1).Upload(c.ctx, request) })
+		for range 8 {
+			c.flushEpoch(2)
+		}
+		uploading.Wait()
+		require.NoError(xfail.Mark(c.T), uploadError)
 	})
 }
