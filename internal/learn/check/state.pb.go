@@ -92,7 +92,6 @@ type State struct {
 	// Set while the group has an inherited head, and is paused or keeps_inherited_model: the entry that its clients without the device rule are offered.
 	PausedEntry *EntryID `protobuf:"bytes,262,opt,name=paused_entry,json=pausedEntry,proto3" json:"paused_entry,omitempty"`
 	// Set by the split that creates the group, if its head was trained for its clients rather than for those that the publisher now has.
-	// Also set by a rollback that returns the group.
 	KeepsInheritedModel bool `protobuf:"varint,263,opt,name=keeps_inherited_model,json=keepsInheritedModel,proto3" json:"keeps_inherited_model,omitempty"`
 	// The version at which the candidate was last reset.
 	ResetVersion uint64 `protobuf:"varint,15,opt,name=reset_version,json=resetVersion,proto3" json:"reset_version,omitempty"`

@@ -92,13 +92,13 @@ func (e *Editor) restoreFoldedGroups(ctx context.Context, id uint64, checkpoints
 		if e.state.isWithdrawn(head.ID) {
 			head = e.state.Groups[id].Head // The folded group descends from a withdrawn entry.
 		}
+		keepsInheritedModel := folded.GetState().Fold.GetKeepsInheritedModel()
 		e.replacePool(e.state.Pool.RestoreGroup(folded, successor, e.state.NextSeedID))
 		e.state.Groups[folded.ID] = &Group{
 			Head: head, Vectors: newVectors(head.Model), Check: e.state.Groups[id].Check.Restart(version),
 			CreatedVersion: version, ReleasedVersion: version, Checkpoints: e.state.listReturnedCheckpoints(checkpoint.Fold, head),
 		}
-		// Its check is a copy of the successor's, and nothing shows that the publisher's later entries are for its clients.
-		e.state.Groups[folded.ID].Check.KeepsInheritedModel = true
+		e.state.Groups[folded.ID].Check.KeepsInheritedModel = keepsInheritedModel
 		e.state.Groups[folded.ID].setPausedEntry(head.ID)
 		events = append(events, Event{
 			Type: api.EventSplit, ByOperator: true, Group: id, Child: folded.ID,

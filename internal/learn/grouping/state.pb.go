@@ -399,8 +399,10 @@ type FoldRecord struct {
 	IsRedundant bool `protobuf:"varint,2,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
 	// The child of the split that has undone the fold, or 0.
 	SeparatedChild uint64 `protobuf:"varint,3,opt,name=separated_child,json=separatedChild,proto3" json:"separated_child,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The field of that name in the group's release check.
+	KeepsInheritedModel bool `protobuf:"varint,220,opt,name=keeps_inherited_model,json=keepsInheritedModel,proto3" json:"keeps_inherited_model,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FoldRecord) Reset() {
@@ -452,6 +454,13 @@ func (x *FoldRecord) GetSeparatedChild() uint64 {
 		return x.SeparatedChild
 	}
 	return 0
+}
+
+func (x *FoldRecord) GetKeepsInheritedModel() bool {
+	if x != nil {
+		return x.KeepsInheritedModel
+	}
+	return false
 }
 
 // Traffic measures the outages of the whole task. An interval ends once several distinct clients have sent an update in it.
@@ -1442,12 +1451,13 @@ const file_internal_learn_grouping_state_proto_rawDesc = "" +
 	"\atraffic\x18Q \x01(\v2\x16.acfl.grouping.TrafficR\atrafficB\x0f\n" +
 	"\r_client_countJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"\x8a\x01\n" +
+	"\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b!\x10\"J\x04\b\"\x10#\"\xbf\x01\n" +
 	"\n" +
 	"FoldRecord\x120\n" +
 	"\x14has_departed_clients\x18\x01 \x01(\bR\x12hasDepartedClients\x12!\n" +
 	"\fis_redundant\x18\x02 \x01(\bR\visRedundant\x12'\n" +
-	"\x0fseparated_child\x18\x03 \x01(\x04R\x0eseparatedChild\"\xcd\x01\n" +
+	"\x0fseparated_child\x18\x03 \x01(\x04R\x0eseparatedChild\x123\n" +
+	"\x15keeps_inherited_model\x18\xdc\x01 \x01(\bR\x13keepsInheritedModel\"\xcd\x01\n" +
 	"\aTraffic\x12.\n" +
 	"\x13interval_started_at\x18\x01 \x01(\x01R\x11intervalStartedAt\x12\x1f\n" +
 	"\vclient_mask\x18\x02 \x01(\x06R\n" +

@@ -112,6 +112,22 @@ func TestRollbackOfAMergeReturnsAnIdleChildWithItsModel(t *testing.T) {
 	requireNoRise(t, append(distances, f.trainDialect(language, dialect)...))
 }
 
+func TestRollbackOfAMergeReturnsAChildThatStillFollowsItsParent(t *testing.T) {
+	t.Parallel()
+	f, language, dialect := idleLanguageCase{idleCount: 100, newCount: 15, distance: dialectDistance}.createCommunities(t, false)
+	for _, device := range dialect.devices {
+		require.NoError(t, f.backend.Upload(t.Context(), f.prepareUpload(device)))
+	}
+	f.flushEpoch(1)
+	f.runRounds(4, 6, language)
+	parent := f.findGroup(language)
+	merge := require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventMerge, Group: f.findGroup(dialect), Successor: parent}))
+	require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventRollback, Group: parent, Version: merge.Version}))
+	actual, expected := f.getAssignment(dialect.devices[0]), f.getAssignment(language.devices[0])
+	require.True(t, actual.Group != parent && actual.Entry == expected.Entry,
+		"group %d offers the entry %s, expected the %s of its parent %d", actual.Group, actual.Entry, expected.Entry, parent)
+}
+
 // A client can move to the child at any time, and must then get no earlier model than it had.
 func TestChildWhoseSideTrainedTheHeadNoMoreThanTheOtherFollowsItsParent(t *testing.T) {
 	for clientCount := 20; clientCount < 28; clientCount++ {
