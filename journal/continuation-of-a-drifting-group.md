@@ -82,3 +82,6 @@ So can a dialect under a rate limit and a continuous drift. For that case `TestD
 
 **Since invitations follow their priority at low rates too** (`f8645f4b`), the client with the oldest signature is invited first. Dialects of 20 under that drift then keep their IDs with 6 of 6 seeds at 1 update an hour, and with 5 of 6 at 0.5, against 1 and 0 before.
 So the case of 0.5 has its former demand again. At 0.25, where a pass over the clients takes over three days, all 6 lose an ID, and that is now the expected failure.
+
+**The script of R3.5 is intermittent.** It showed the bug in 4 of 49 runs at `fce1d56b`, and in none of 31 at `a4d1951b`, which chance can explain. Two further runs ended in the set-up, before the community had converged.
+In the three failures with a log, the split was 20 against 20. In the one with a trace, the returned clients had reported again, which ends the wait, just before they were a majority.

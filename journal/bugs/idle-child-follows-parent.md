@@ -30,12 +30,11 @@ The flag only has an effect while the head is inherited, and nothing clears it. 
 | Found by `children`: a returned child that had followed its parent to 0.06 was back at 0.7 | The first repair of the row above gave every returned group the flag | The same record. `TestRollbackOfAMergeReturnsAChildThatStillFollowsItsParent` |
 | With 200 newcomers to 100 idle clients, the child still follows | A release before the split has the newcomers' anchor, although its model is still mostly the idle side's | The checkpoints' anchors count too. `TestIdleCommunityKeepsItsModelAfterABurstOfManyMoreNewClients` |
 | With distant newcomers, it gets the initial model | Its head is an earlier entry, but it kept the parent's latest, which does not cover it | It keeps its head. The same test |
-| An idle child of a young group stays at 0.32 to 0.53, while its parent's close dialect reaches 0.10 for it | The flag does not ask how far the head is trained | **An open regression**: `TestIdleChildOfAHardlyTrainedGroupBeatsLocalTraining`. The fix stays, since the former bug was worse. The clients keep the model that they had, as an idle larger side does in every release. Following took a trained model from 0.001 to 0.36 |
+| An idle child of a young group stays at 0.32 to 0.53, while its parent's close dialect reaches 0.10 for it | The flag does not ask how far the head is trained | A publisher that is under one half-life of support old is always followed, as in 0.4.0. `TestIdleChildOfAHardlyTrainedGroupBeatsLocalTraining` |
 
 Among 36 bursts of 100 to 400 newcomers beside 50 idle clients, at distances of 0.4 to 3, 24 ended at the dialect's or the initial model before the second and third rows were fixed. None does now.
 
-Nothing stored shows how far a model is from convergence. A bound on the publisher's further mass, as for a folded head, would end at once when many new clients arrive.
-The order of arrivals would identify the newcomers, but also a language that first reports after its dialect's night, which would spread the last row to ordinary new tasks.
+Nothing stored shows how far a model is from convergence, so the group's age stands for that. A bound on the publisher's further mass, as for a folded head, would end at once when many new clients arrive.
 
 Never following was built, and needs no flag. But a client that moves from the parent to an ordinary child would get an earlier model of the parent, which [was a bug before](../model-registry.md#p3-for-clients-that-do-not-decide).
 The first version had that flaw in 4 of 8 splits of two equal communities, hence the factor of a half: `TestChildWhoseSideTrainedTheHeadNoMoreThanTheOtherFollowsItsParent`.
@@ -49,7 +48,9 @@ These are excess losses of an idle child's offer on a cluster, for clients witho
 | Trained; most clients change their dialect | From 0.001 to 0.33 to 0.37 | 0.001 to 0.04 |
 | Trained; a larger dialect arrives | From 0.001 to 0.36 to 0.39 | What the newcomers have trained before the split: 0.07 to 0.17 |
 | Trained; a larger, distant community arrives | From 0.001 to 1.0 | 0.001, or 0.46 after such a release |
-| Its first release; most clients change to a close dialect | From 0.32 to 0.53 down to 0.08 to 0.10 | It stays at 0.32 to 0.53 |
+| Its first release; most clients change to a close dialect | From 0.32 to 0.53 down to 0.08 to 0.10 | The same. Without the bound on the age, it stayed at 0.32 to 0.53 |
 
-The former bug is worse. It took a good model away, at any time in a group's life, and up to the whole gain. The regression withholds a gain, only between a group's first release and its convergence, and only if the other side is close.
-In both, the child's own first release ends it. With `--deploy-offers` and seed 1, the fix changed the mean gap of nightly `dialects` from 0.0661 to 0.0660, and left that of `languages-topical` at 0.0966.
+The regression was first recorded as a cost. A test then showed it for an ordinary dialect of 20 too: a young group's centroid has so little mass that their first updates move its anchor to them. Hence the bound.
+It leaves the former bug in a group that is trained on its first day: `TestIdleChildOfAGroupThatIsTrainedOnItsFirstDayKeepsItsModel` is the expected failure. An older group that is still hardly trained keeps its model, and misses the gain of the last row; that was not measured.
+
+With `--deploy-offers` and seed 1, the fix without that bound changed the mean gap of nightly `dialects` from 0.0661 to 0.0660, and left that of `languages-topical` at 0.0966.

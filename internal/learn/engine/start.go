@@ -63,7 +63,8 @@ func (e *Editor) addChild(ctx context.Context, change grouping.Change, undone *F
 // changed their data. They can have moved the anchor of head, which follows them sooner than its model.
 func (s *State) hasPublishersFormerClients(ctx context.Context, id uint64, head *registry.Entry) (bool, error) {
 	publisher := s.Groups[head.ID.Group]
-	if publisher == nil {
+	// The head of a young group can be hardly trained, and the publisher's later ones then suit the child better.
+	if publisher == nil || s.TaskTime-s.Pool.GetSeed(head.ID.Group).GetState().CreatedAt < s.Pool.GetConfig().SupportHalfLifeSeconds {
 		return false, nil
 	}
 	entries := []*registry.Entry{head}

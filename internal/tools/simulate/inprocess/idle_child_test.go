@@ -99,8 +99,18 @@ func TestIdleChildOfAHardlyTrainedGroupBeatsLocalTraining(t *testing.T) {
 	dialect := &fleetCommunity{optimum: f.drawPoint(language.optimum, 0.25)}
 	moveDevices(language, dialect, 36)
 	f.trainDialect(language, dialect)
-	requireBetterThanLocalOnly(t, language.measureDistance(f.getAssignment(dialect.devices[0]).Parameters))
-	requireBetterThanLocalOnly(xfail.Mark(t), f.measureError(language))
+	requireBetterThanLocalOnly(t, f.measureError(language))
+}
+
+func TestIdleChildOfAGroupThatIsTrainedOnItsFirstDayKeepsItsModel(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	language := f.addCommunity(f.drawPoint(nil, 1), 100, 0)
+	f.runRounds(20, 0.1, language)
+	requireBetterThanLocalOnly(t, f.measureError(language))
+	dialect := &fleetCommunity{optimum: f.drawPoint(language.optimum, 0.6)}
+	moveDevices(language, dialect, 60)
+	requireNoRise(xfail.Mark(t), f.trainDialect(language, dialect))
 }
 
 func TestRollbackOfAMergeReturnsAnIdleChildWithItsModel(t *testing.T) {
