@@ -19,10 +19,12 @@
 
 **Regressions.** The checks refused none of the 351 cases that had passed, but the independent tester `exports` (a model) found three kinds of valid model that they did refuse:
 a GroupNorm of 250,000 values, whose float32 mean is inexact at 300; interleaved or frozen tensors, since address ranges were compared; and a top-k metric with ties on padding. Each check is narrower now, and has a test.
+The narrower one first missed two storages that overlap, as NumPy's views do, which the independent tester `bursts` (a model) showed.
 
 **Cost.** By that tester, on a loaded machine, a gradient takes up to 13% longer, and the loss of a CNN with max pools 1.3 to 1.7 times as long.
 
 **Left.** NaN through `amax` and `sign`, an empty mean, and the tails of `erfc` and `tanh`, whose absolute error of 1e-7 a logarithm amplifies. Drawing NaN would refuse every `amax`; they have an expected failure.
+That tester also found `std` over 30,000 values of 1,013 ± 0.1 several times too large, as in earlier builds: the runtime sums an inner axis sequentially. A second pass in every mean would fix it, at twice the cost; it has an expected failure.
 `topk` breaks ties in another order, which PyTorch does not define either.
 
 **Tests.** `tests/test_graph_batches.py`, all of whose cases of these bugs failed before. One test removes each rewrite, and requires the check to refuse the graph.

@@ -134,11 +134,15 @@ def test_export_refuses_what_differs_for_another_row_count(function, row_count):
         export_graph(Affine(), lambda module, x: function(module(x)).sum(1), torch.randn(4, WIDTH))
 
 
-@pytest.mark.parametrize("reference", ["partial", "penalty", "view", "hook", "tie", "buffer"])
+@pytest.mark.parametrize(
+    "reference", ["partial", "penalty", "view", "hook", "tie", "buffer", "numpy"]
+)
 def test_export_refuses_parameter_use_that_the_trace_misses(reference):
     module = Affine()
     scale, decayed = partial(torch.mul, module.weight), [module.weight]
     view = module.weight.detach()[1:]
+    if reference == "numpy":
+        view = torch.from_numpy(view.numpy())
     if reference == "hook":
         module.weight.register_hook(lambda gradient: 0 * gradient)
     if reference == "tie":
@@ -149,6 +153,7 @@ def test_export_refuses_parameter_use_that_the_trace_misses(reference):
         "partial": lambda x: scale(x),
         "penalty": lambda x: x + 1e-9 * decayed[0].square().sum(),
         "view": lambda x: x[:, 1:] * view,
+        "numpy": lambda x: x[:, 1:] * view,
         "hook": lambda x: x,
         "buffer": lambda x: x[:, ::2] * module.tied,
         "tie": lambda x: x[:, 1:] * module.tied,
@@ -215,3 +220,14 @@ def test_graph_matches_where_a_value_is_undefined_or_below_the_precision(functio
     content = export_graph(module, compute_row_losses, torch.full((2, WIDTH), 0.5))
     batch = torch.tensor([row], dtype=torch.float32)
     assert_graph_matches(module, compute_row_losses, content, batch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the runtime sums sequentially")
+def test_deviation_over_a_long_inner_axis_matches_far_from_zero():
+    def compute_row_losses(module, x):
+        return module(x.std(1)).square().sum(1)
+
+    torch.manual_seed(0)
+    module, example = Affine(), torch.randn(2, 30000, WIDTH)
+    content = export_graph(module, compute_row_losses, example)
+    assert_graph_matches(module, compute_row_losses, content, 1013.25 + 0.1 * example)

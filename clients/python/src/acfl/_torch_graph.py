@@ -209,14 +209,17 @@ def _is_weight(tensor: torch.Tensor) -> bool:
 
 
 def _has_shared_element(left: torch.Tensor, right: torch.Tensor) -> bool:
-    if left.untyped_storage().data_ptr() != right.untyped_storage().data_ptr():
+    # Two storages can overlap too, as those of NumPy's views do.
+    storages = [tensor.untyped_storage() for tensor in (left, right)]
+    starts = [storage.data_ptr() for storage in storages]
+    ends = [storage.data_ptr() + storage.nbytes() for storage in storages]
+    if max(starts) >= min(ends) or 0 in (left.numel(), right.numel()):
         return False
-    is_used = torch.zeros(left.untyped_storage().nbytes(), dtype=torch.bool)
+    is_used = torch.zeros(max(ends) - min(starts), dtype=torch.bool)
 
     def select_first_bytes(tensor: torch.Tensor) -> torch.Tensor:
-        size = tensor.element_size()
-        strides = [size * stride for stride in tensor.stride()]
-        return is_used.as_strided(tensor.shape, strides, size * tensor.storage_offset())
+        strides = [tensor.element_size() * stride for stride in tensor.stride()]
+        return is_used.as_strided(tensor.shape, strides, tensor.data_ptr() - min(starts))
 
     select_first_bytes(left).fill_(True)
     return bool(select_first_bytes(right).any())
