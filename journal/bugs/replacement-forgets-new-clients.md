@@ -28,7 +28,9 @@ Such a backup counted a client twice if only it had the client (`replace_counts_
 The independent tester `upgrades` (a model) showed the latter with `replace_omits_live_only_clients.py`: sizes of 60 and 120 became 123 and 57. The second fix above had caused that.
 
 **Invariant.** After such a backup every client's next update counts as its first, and takes the place of one of the backup's clients while its group has one left (`restored_client_count`).
-A size is then the larger of the backup's and of the clients that have reported since, and exact once all have. Such an update is no further migration either.
+A size is then the larger of the backup's and of the clients that have reported since, and exact once all have.
+A transition in progress counts its migrations from 0 again. At first such an update counted as no migration instead, so a true first migration could take a new client's place and be lost.
+The independent tester `copies` (a model) showed that (`TestEachFormerClientMigratesOnceAfterABackupOfAnotherPast`).
 
 | Rejected | Objection |
 |---|---|

@@ -35,6 +35,7 @@ I had expected a new stored layout, but the record of a folded seed could always
 | Deriving the ended IDs from the checkpoint's entry | A withdrawal can replace that with another group's entry, whose later ones would then be withdrawn |
 
 The first version discarded the updates from every model of the ended IDs, also from the restored one, as the independent tester `quotas` (a model) showed.
+The narrower range then kept those from a candidate that was ahead of the checkpoint, which `children` (a model) showed. The checkpoint now keeps its served mass.
 
 **Cost.** One more model on the disks for each fold's checkpoint. A group that was merged before format 6 has none.
 

@@ -59,7 +59,8 @@ func (g *Group) selectLastingCheckpoint(id uint64) *Checkpoint {
 		return nil
 	}
 	return &Checkpoint{
-		Version: oldest.Version, TaskTime: oldest.TaskTime, Entry: oldest.Entry, FormerGroups: append(slices.Clip(oldest.FormerGroups), id),
+		Version: oldest.Version, TaskTime: oldest.TaskTime, Entry: oldest.Entry, ServedMass: oldest.ServedMass,
+		FormerGroups: append(slices.Clip(oldest.FormerGroups), id),
 	}
 }
 

@@ -75,6 +75,20 @@ func TestRollbackPinsNoRedundantSeed(t *testing.T) {
 	require.True(t, !isPinned, "a seed that the reviewer found redundant returns pinned")
 }
 
+func TestRollbackOfReturnedGroupDiscardsTheCandidatesAheadOfItsCheckpoint(t *testing.T) {
+	c := newTrainedGroups(t, languageCentroid, dialectCentroid)
+	target := c.Groups[2].Checkpoints[0]
+	target.ServedMass = new(1.0)
+	c.applyOperation(api.Operation{Type: api.EventMerge, Group: 2, Successor: 1})
+	returned := c.applyOperation(api.Operation{Type: api.EventRollback, Group: 1, Version: c.Version})[1].Child
+	c.applyOperation(api.Operation{Type: api.EventRollback, Group: returned, Version: target.Version})
+	for baseMass, isExpected := range map[float64]bool{1: false, 2: true} {
+		updates := []grouping.Update{{Outcome: grouping.Outcome{Group: 1}, BaseGroup: 2, BaseVersion: target.Version, BaseMass: baseMass}}
+		c.Pool.PlanEpoch(updates, c.TaskTime)
+		require.True(t, updates[0].IsBaseDiscarded == isExpected, "a base of mass %v is expected to be discarded: %t", baseMass, isExpected)
+	}
+}
+
 func TestGroupThatReturnsFromAMergeCanBeRolledBack(t *testing.T) {
 	for name, undoMerge := range map[string]func(c *routedTraining) (returned uint64){
 		"rollback": func(c *routedTraining) uint64 {

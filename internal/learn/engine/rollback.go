@@ -31,7 +31,7 @@ func (e *Editor) rollBackGroup(ctx context.Context, id, version uint64) ([]Event
 	draft, evidence := NewEditor(&e.state), fmt.Appendf(nil, `{"checkpoint_version":%d,"entry":%q}`, version, target.Entry.ID)
 	draft.repointGroup(id, target.Entry, firstDiscardedVersion, target.ServedMass)
 	for _, former := range target.FormerGroups {
-		draft.replacePool(draft.state.Pool.DiscardVersionRange(id, former, firstDiscardedVersion, e.state.Version))
+		draft.replacePool(draft.state.Pool.DiscardVersionRange(id, former, firstDiscardedVersion, e.state.Version, target.ServedMass))
 	}
 	events := []Event{{Type: api.EventRollback, ByOperator: true, Group: id, Evidence: evidence}}
 	otherRollbacks := draft.withdrawEntries(id, target.FormerGroups, target.Entry)

@@ -19,13 +19,13 @@ func (p *Pool) DiscardModels(id, firstVersion, endVersion uint64, restoredMass *
 
 // DiscardVersions returns the pool in which the live group holder records that group served only withdrawn models before endVersion.
 func (p *Pool) DiscardVersions(holder, group, endVersion uint64) *Pool {
-	return p.DiscardVersionRange(holder, group, 0, endVersion)
+	return p.DiscardVersionRange(holder, group, 0, endVersion, nil)
 }
 
-// DiscardVersionRange is DiscardVersions for the versions from firstVersion on.
-func (p *Pool) DiscardVersionRange(holder, group, firstVersion, endVersion uint64) *Pool {
+// DiscardVersionRange is DiscardVersions for the versions from firstVersion on. restoredMass is that of DiscardModels.
+func (p *Pool) DiscardVersionRange(holder, group, firstVersion, endVersion uint64, restoredMass *float64) *Pool {
 	return p.EditSeed(holder, func(state *SeedState) {
-		state.addDiscardedRanges(&DiscardedRange{Group: group, FirstVersion: firstVersion, EndVersion: endVersion})
+		state.addDiscardedRanges(&DiscardedRange{Group: group, FirstVersion: firstVersion, EndVersion: endVersion, RestoredMass: restoredMass})
 	})
 }
 

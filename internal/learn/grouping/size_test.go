@@ -85,3 +85,20 @@ func TestRestoredClientsCountOnceThroughASplitAMergeAndItsUndoing(t *testing.T) 
 		t.Errorf("the two sizes and the child's restored clients are %v, expected 10, 6 and 2", sizes)
 	}
 }
+
+func TestEachFormerClientMigratesOnceAfterABackupOfAnotherPast(t *testing.T) {
+	const formerCount, migratedCount, newCount = 60, 10, 200
+	pool := newTestPool([]float32{1, 0})
+	state := pool.GetSeed(1).state
+	state.Transition = &Transition{FormerClientCount: formerCount, MigratedClientCount: migratedCount, Anchored: true}
+	state.ClientCount, state.InheritedClientCount = new(float64(formerCount+newCount)), formerCount-migratedCount
+	update := Update{Outcome: Outcome{Group: 1}, Balance: BalanceOne, GapSeconds: new(ComputeGap(0, 0, true))}
+	updates := slices.Repeat([]Update{update}, formerCount+newCount)
+	for index := range formerCount {
+		updates[index].FormerGroup = 1
+	}
+	next := pool.RestartClientCount(pool.GetSeed(1)).PlanEpoch(updates, 0).AdvanceSeed(1, nil)
+	if count := next.state.Transition.MigratedClientCount; count != formerCount || next.GetSize() != formerCount+newCount {
+		t.Errorf("%d of %v clients have migrated, expected %d of %d", count, next.GetSize(), formerCount, formerCount+newCount)
+	}
+}

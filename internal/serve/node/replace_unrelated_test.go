@@ -23,8 +23,12 @@ func TestGroupOfAnUnrelatedBackupContinuesNoGroupWithItsID(t *testing.T) {
 			}
 		}
 		liveGroups := require.Value(c.getCoordinator(1).ListGroups(c.ctx)).Groups
-		require.Value(c.tryReplace(other.writeBackupBytes(), nil))
+		backup := other.writeBackupBytes()
+		require.Value(c.tryReplace(backup, nil))
+		require.Value(c.tryReplace(backup, nil))
 		for _, group := range liveGroups {
+			require.True(c, c.getCoordinator(1).Ledger.GetView().FindRestoration(group.ID) == 0,
+				"the clients of group %d follow another task's group with that ID", group.ID)
 			require.True(c, c.getCoordinator(1).Ledger.GetView().FindSeed(group.ID) == nil,
 				"group %d now has the model of another task's group %d, and keeps its clients", group.ID, group.ID)
 		}

@@ -321,9 +321,13 @@ func (r *replacement) listGroupChanges(
 	for _, seed := range r.decoded.Pool.ListGroups() {
 		id := getNewID(newIDs, seed.ID)
 		if id != seed.ID {
+			// The clients of an ended group follow restored_group.
+			evidence := []byte(`{"cause":"restore"}`)
+			if hasCommonGroups(view.Control.Task, r.backup.Task) {
+				evidence = fmt.Appendf(nil, `{"restored_group":%d,"cause":"restore"}`, seed.ID)
+			}
 			parts = append(parts, &ledgerpb.Event{
-				Type: string(api.EventSplit), Group: cmp.Or(view.ResolveGroup(seed.ID), liveGroups[0]).Id, Child: id,
-				Evidence: fmt.Appendf(nil, `{"restored_group":%d,"cause":"restore"}`, seed.ID),
+				Type: string(api.EventSplit), Group: cmp.Or(view.ResolveGroup(seed.ID), liveGroups[0]).Id, Child: id, Evidence: evidence,
 			})
 		}
 		if name := r.renames[seed.ID].GetName(); name != view.GetLabel(id).Name {

@@ -92,6 +92,8 @@ func (d describer) buildSentence(subject, action string) string {
 func (d describer) describeSplit() string {
 	child, restored := d.getLabel(d.event.Child), d.evidence.RestoredGroup
 	switch {
+	case d.evidence.Cause == api.EventRestore && restored == 0:
+		return fmt.Sprintf("The restore added a group of another task as group %s.", child)
 	case d.evidence.Cause == api.EventRestore:
 		return fmt.Sprintf("The restore returned group %s as group %s.", d.getLabel(restored), child)
 	case restored != 0 && d.evidence.IsPinned != nil && !*d.evidence.IsPinned:
