@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/learn/registry"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/xfail"
@@ -37,6 +38,23 @@ func TestChildOfHonestGroupDoesNotStartFromFaultyModel(t *testing.T) {
 		c.runEpoch(c.trainClients(10, child))
 	}
 	c.expectErrorBelow(child, initialError/4)
+}
+
+func TestChildStartsFromTheFormerEntryOfAThirdGroupThatHasDrifted(t *testing.T) {
+	c := newTraining(t, []float32{10, 0}, []float32{-10, 0})
+	for range 5 {
+		c.runEpoch(append(c.trainClients(10, 1), c.trainClients(10, 2)...))
+	}
+	former := c.Groups[1].Head
+	require.True(t, !former.IsChecked && !former.ID.IsInitial(), "the entry %v is checked or initial", former.ID)
+	pool, _, err := c.Pool.ApplyIntent(grouping.Intent{
+		Type: grouping.IntentRefit, Group: 1, Estimate: &grouping.Estimate{Centroid: []float32{0, 10}, Mass: 100, SquaredRadius: 1},
+	}, 0, c.TaskTime)
+	require.NoError(t, err)
+	c.Pool = pool
+	c.releaseModel(1)
+	child := c.applyOperation(api.Operation{Type: api.EventSplit, Group: 2}, []float32{-10, 0}, []float32{10, 0})[0].Child
+	require.True(t, c.Groups[child].Head.ID == former.ID, "the child has the head %v, expected %v", c.Groups[child].Head.ID, former.ID)
 }
 
 func TestClientWithoutDeviceRuleIsNotOfferedFaultyModelOfAnotherGroup(t *testing.T) {

@@ -283,7 +283,8 @@ func (h *registryHistory) applyRandomEdit() {
 		parentHead := before.Groups[operation.Group].Head
 		offer := before.selectOffer(loaded, parentHead, registry.Client{Signature: childCentroid, Decides: true})
 		expectedHead, actual := offer.ID, h.Groups[events[0].Child].Head.ID
-		if !offer.IsChecked && before.Groups[offer.ID.Group] != nil && !slices.Contains([]uint64{operation.Group, parentHead.ID.Group}, offer.ID.Group) {
+		isHead := before.Groups[offer.ID.Group] != nil && before.Groups[offer.ID.Group].Head.ID == offer.ID
+		if !offer.IsChecked && isHead && !slices.Contains([]uint64{operation.Group, parentHead.ID.Group}, offer.ID.Group) {
 			expectedHead = registry.ID{}
 		}
 		for _, checkpoint := range before.Groups[operation.Group].Checkpoints {

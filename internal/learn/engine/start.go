@@ -10,7 +10,7 @@ import (
 )
 
 // A new group starts from the entry that its centroid is offered, since a step from any other would be far worse for its clients.
-// A child does not start from an unchecked entry of a third live group, since nothing shows that group to be honest.
+// A child does not start from the unchecked head of a third group, since nothing shows that group to be honest.
 
 // addChild creates the group of the child of a split. undone is the fold that the split undoes, or nil.
 func (e *Editor) addChild(ctx context.Context, change grouping.Change, undone *Fold) error {
@@ -30,8 +30,8 @@ func (e *Editor) addChild(ctx context.Context, change grouping.Change, undone *F
 	}
 	centroid := e.state.Pool.GetSeed(change.Child).GetCentroid()
 	offer := e.state.selectOffer(loaded, parent.Head, registry.Client{Signature: centroid, Decides: true})
-	publisher := offer.ID.Group
-	if !offer.IsChecked && publisher != change.Group && publisher != parent.Head.ID.Group && e.state.Groups[publisher] != nil {
+	publisher := e.state.Groups[offer.ID.Group]
+	if !offer.IsChecked && publisher != nil && publisher != parent && offer.ID.Group != parent.Head.ID.Group && offer.ID == publisher.Head.ID {
 		offer = &registry.Entry{Model: e.state.InitialModel}
 	}
 	if undone != nil && undone.hasCurrentEntry(e.state.Pool.GetSeed(change.Group)) {
