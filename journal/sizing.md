@@ -65,3 +65,13 @@ the space for an outage already covers them. Computed for the keyboard load:
 
 The measured peak of a backup during a rebuild, 22.1 GB on 12 nodes, was also within the plan. The memory's excess of 7% with tenfold models did not repeat on one machine, so it has no test:
 three nodes with the smallest setting that the manual allows, 500,000 parameters, 100 initial groups and 55 uploads a second peaked at 62 to 73% of it in 160 s (one run). That is far less load than the original's.
+
+It did repeat with the earlier set-up of one node and 6.4 million parameters, here with 32 aged groups, 5 GB on disk and 30 uploads a second (`acfl bench --keyboard`, one run each, on starved processors).
+
+| `limits.memory_bytes` | Peak resident memory |
+|---|---|
+| 1,074 MB, the lowest valid value | 1,214 MB, 13% above |
+| 1,982 MB, the manual's minimum for that model | 1,829 MB, 8% below |
+
+The heap profile of the first run had 867 MB live, of which one step held 152, and the encodings of models with their cached bodies 175. Each of the four shares has 51 MB at that setting,
+but a step or an encoding that exceeds its share runs regardless. The manual's 100 bytes a parameter cover those, and a node does not enforce them. "Tenfold" had meant stored models of ten times the setting, which neither run reached.

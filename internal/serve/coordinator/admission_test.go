@@ -5,6 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/acfl/acfl/internal/testutil/require"
 )
 
@@ -18,5 +20,18 @@ func TestTimeoutCoversTheReplicationOfALargeBody(t *testing.T) {
 			end()
 			require.True(t, time.Until(deadline) == expected, "%d bytes have a timeout of %v, expected %v", byteCount, time.Until(deadline), expected)
 		}
+	})
+}
+
+func TestSmallPayloadDoesNotWaitForLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Coordinator{commitBytes: semaphore.NewWeighted(maxCommitBytes)}
+		defer require.Value(c.reserveCommitBytes(t.Context(), 2*maxCommitBytes))()
+		startTime := time.Now()
+		release, err := c.reserveCommitBytes(t.Context(), 1<<20)
+		require.True(t, err == nil && time.Since(startTime) == 0, "the payload waited for %v, with the error %v", time.Since(startTime), err)
+		release()
+		_, err = c.reserveCommitBytes(t.Context(), 2<<20)
+		require.True(t, err != nil, "a second large payload was admitted")
 	})
 }
