@@ -10,7 +10,8 @@
 
 **Failed attempt.** I first omitted the space for an outage too. A review (by a model) showed that this weakened the promise that the groups fit with a third of the voters down.
 
-**Open.** From six voters on, an outage needs about all of that headroom, so the bug remains there (`TestTwelveNodesRestoreATaskSlightlyAboveItsPlan`). The cause would have to go: splits should use the lowest recent limit, and folds be checked.
+**Open.** From six voters on, an outage needs about all of that headroom, so the bug remains there (`TestTwelveNodesRestoreATaskSlightlyAboveItsPlan`). A task that is restored after such a one is refused with any number of voters, since the first keeps its whole plan; the independent tester `copies` (a model) showed that, and it has no test.
+The cause would have to go: splits should use the lowest recent limit, and folds be checked.
 
 **Cost.** A task that is restored into that headroom can accept a lower rate, and splits only by replacing a group.
 
