@@ -26,5 +26,5 @@ With about twelve runnable threads for each core, three more tests failed once. 
 | The same, seed 57 | Deterministic. A group of three clients follows the prediction on its noisy evidence, and its loss rises by 0.021, against a limit of 0.02 | [The cause was the row limit](tiny-group-follows-against-its-updates.md), and is fixed |
 | The same, seed 20 with [the weights of format 5](upgrade-mixes-two-weights.md) | Deterministic. It passes with those of format 6, which the default seeds have. That child's values are about 18,000, and float32 absorbs its whole step in the trained rows. Only the marks move, by 8e-5, and one client has 0.52 of that change | That history no longer has the diverged child. [The loss of precision remains](child-starts-from-faulty-model.md#a-diverged-models-release) |
 | `TestScheduleWithLostMembers`, 3 of about 170 seeds | No promise was broken: in its 90 s, `releases` or `redirects` had no observation | It runs for the 180 s of the other schedules |
-| `TestPrivateScheduleWithReplacements`, seed 3006 | From its steps: a restored sum is released with 3.4 or more times the noise, by design, so its marks rise by 0.04 to 0.45 deviations instead of about 2.4. `noisy_marks` pools both kinds, and failed once with a mean of 0.49 against 0.57. Seed 1 passed 38 of 38 runs, at 3.7 times the limit or more | The check was wrong. It now judges the rise by the marks that no restore has carried, if there are 30. That also finds a missing release which restored marks used to hide (`TestRestoredSumNeitherDilutesNorHidesTheRiseOfOtherMarks`) |
+| `TestPrivateScheduleWithReplacements`, seed 3006 | From its steps: a restored sum is released with 3.4 or more times the noise, by design, so its marks rise by 0.04 to 0.45 deviations instead of about 2.4. `noisy_marks` pools both kinds, and failed once with a mean of 0.49 against 0.57. Seed 1 passed 38 of 38 runs, at 3.7 times the limit or more | The check was wrong. It now judges the rise by the marks that no restore has carried, if there are 30, and otherwise by all as before; the first version then checked nothing, which a reviewer (a model) showed. That also finds a missing release which restored marks used to hide (`TestRestoredSumNeitherDilutesNorHidesTheRiseOfOtherMarks`) |
 | `TestScheduleWithLostMembers`, seed 4011, in 4 of 7 runs | The operator merged two unrelated communities. The smaller one was then nearer to a third group than to the mixed centroid, and joined it until the reviewer split it off. `communities` reported that the third community had lost its group | The check was wrong: that community kept its group, and a client goes to its nearest one by design. It now excuses only a community that the operator has merged, and only if no group was folded into the one that it joins (`TestDilutedGroupIsKeptOnlyIfTheOperatorHasDisplacedTheOtherCommunity`) |

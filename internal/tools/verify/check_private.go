@@ -98,7 +98,7 @@ func (h *History) hasRestore(after, last uint64) bool {
 // A group releases its updates in order, so its counts divide its marks into those of a release, those of the one before,
 // and the unreleased. Over the whole run, the first must rise far beyond chance, the second clearly less, since only
 // momentum moves them, and the third no more than chance explains.
-// A restored sum has several times the noise, so its marks do not count for the rise.
+// A restored sum has several times the noise, so its marks count for the rise only if there are too few others.
 func checkNoisyMarks(history *History, result *CheckResult) {
 	const minMarkCount, minUnrestoredCount, deviationCount, maxFormerRate = 100, 30, 6, 0.9
 	updates := history.listAcknowledged()
@@ -152,8 +152,12 @@ func checkNoisyMarks(history *History, result *CheckResult) {
 		count := float64(max(len(changes), 1))
 		return floats.Sum(changes) / count, deviationCount / math.Sqrt(count)
 	}
-	if mean, chance := computeMean(unrestored); len(unrestored) >= minUnrestoredCount && !(mean > chance) {
-		result.addViolation("%d marks rose by a mean of only %.2f deviations at their release", len(unrestored), mean)
+	judged := unrestored
+	if len(judged) < minUnrestoredCount {
+		judged = released
+	}
+	if mean, chance := computeMean(judged); !(mean > chance) {
+		result.addViolation("%d marks rose by a mean of only %.2f deviations at their release", len(judged), mean)
 	}
 	releasedMean, _ := computeMean(released)
 	if mean, chance := computeMean(former); mean > maxFormerRate*releasedMean+chance {

@@ -102,3 +102,7 @@ func TestOverspentWindowIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestMissingReleaseIsFoundIfEverySumWasRestored(t *testing.T) {
+	expectNoisyViolation(t, buildNoisyHistory(20, func(uint64, bool) float32 { return 0 }), "of only")
+}
