@@ -8,7 +8,7 @@
 
 **Failed attempt.** At first the copy recorded its version as each group's last publication. That needed format 6, so it missed a rolling upgrade, and it missed the promotion of a copy by `--replace`. The independent tester `quotas` (a model) showed both, the latter with `replace_publishes_close_model.py`.
 
-**Not covered.** The open mean of the running statistics is copied, so the next means of the two tasks can share clients. This was not examined.
+The second fix kept the open mean of the running statistics, so two public means shared 95 of their 100 clients. The independent tester `copies` (a model) showed that with `copy_publishes_overlapping_statistics.py`. That mean now restarts too (`TestRestoredGroupStartsANewMeanOfItsStatistics`).
 
 **Cost.** A copy publishes nothing at first. Letting it continue from the original's last public model would still share the clients between that model and the backup.
 

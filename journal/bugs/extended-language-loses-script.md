@@ -9,3 +9,5 @@
 **Failed attempt.** Dropping the prefix instead, as BCP 47 does, sent `zh-yue-HK` to the largest group of any language, since only `cmn` falls back to Chinese. The independent tester `exports` (a model) showed that with `extended_chinese_tag_gets_english_group.py`.
 
 **Test.** Three more vectors in `api/testdata/locales.json`.
+
+**Still open.** The independent tester `bursts` (a model) showed that `yue-HK`, Java's form of `zh-yue-HK`, ranks other groups (`TestBothSpellingsOfCantoneseRankTheSameGroups`, an expected failure). Keying both as `yue-hk`, with a fallback to `zh`, is untried.

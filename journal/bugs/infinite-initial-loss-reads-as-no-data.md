@@ -13,3 +13,5 @@
 **Cost.** One more call of the loss function on a device without data.
 
 **Tests.** The conformance scenario `selection_initial_loss`, and `undefinedInitialLossDoesNotDisableTheDeviceRule`.
+
+**Still open.** If the first candidate's loss is infinite too, the device never compares the others, as the independent tester `bursts` (a model) showed (`test_only_candidate_with_a_finite_loss_is_selected`, an expected failure). A fix must remember the candidates whose loss was infinite.

@@ -267,3 +267,18 @@ def test_device_without_data_keeps_the_model_that_the_previous_release_evaluated
     with closing(State(host.state_file)) as state:
         state.set_values({"base_url": None})
     assert host.select_model(None) == ("incumbent", 2, 9)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a device without a finite loss of a stored model evaluates no candidate",
+)
+def test_only_candidate_with_a_finite_loss_is_selected(host):
+    def compute_loss(parameters):
+        return 1 if parameters["weight"][0] == 2 else np.inf
+
+    host.publish_models({1: 1, 2: 2})
+    for _ in range(3):
+        model = acfl.select_model(host.url, host.state_file, compute_loss)
+    assert model.group == 2

@@ -89,5 +89,7 @@ func (c *Contributors) DropUpdates() {
 func (c *Contributors) RestartCount() {
 	if c.DropUpdates(); c != nil {
 		c.FrozenVersion, c.PassedVersion, c.HeadVersion = 0, 0, 0
+		// The next round then has the whole weight of the open mean of the running statistics.
+		c.StatisticsClients = nil
 	}
 }

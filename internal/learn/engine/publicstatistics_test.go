@@ -53,6 +53,14 @@ func TestPublishableStatisticsHoldAllPublicationClients(t *testing.T) {
 	c.expectPublicVariance(true, 0.2)
 }
 
+func TestRestoredGroupStartsANewMeanOfItsStatistics(t *testing.T) {
+	c := newVarianceTask(t, 1)
+	c.runStatisticsRounds(1, 19, 0.4)
+	c.Groups[1].Check.Contributors.RestartCount()
+	c.runStatisticsRounds(20, 39, 0.45)
+	c.expectPublicVariance(true, 0.45)
+}
+
 func TestPublicStatisticsEndWithTheModelsThatTheyDescribe(t *testing.T) {
 	for _, eventType := range []api.EventType{api.EventMerge, api.EventRollback} {
 		c := newVarianceTask(t, 1)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/acfl/acfl/api"
 	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 var spellings = map[string][]string{
@@ -53,6 +54,13 @@ func TestLocaleKeysMatchTheVectors(t *testing.T) {
 			t.Errorf("hint %q has the key %q, expected %q", hint, actual, expected)
 		}
 	}
+}
+
+func TestBothSpellingsOfCantoneseRankTheSameGroups(t *testing.T) {
+	counts := []Count{{1, Parse("en-US"), 100}, {2, Parse("zh-HK"), 10}}
+	extended, canonical := Parse("zh-yue-HK").RankGroups(counts), Parse("yue-HK").RankGroups(counts)
+	require.True(t, slices.Equal(extended, []uint64{2}), "zh-yue-HK has the groups %v, expected [2]", extended)
+	require.True(xfail.Mark(t), slices.Equal(canonical, extended), "yue-HK has the groups %v, expected %v", canonical, extended)
 }
 
 func TestScriptPrecedesSupport(t *testing.T) {
