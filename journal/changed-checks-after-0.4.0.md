@@ -101,3 +101,42 @@ Two remainders are limits with an argument: a pre-trained variance that is named
 
 **Promises.** No changed sentence of `guarantees.md` is weaker than at `fa3269b0`. The exception for a disk that refuses deletions is not in 0.4.0's promise, and is unavoidable.
 The promise about a changed voter needs format 6, which the upgrade procedure now says. The changelog overstated the fix of drift, and is corrected.
+
+## The review of `f7a01b08` to `2ea2193e`
+
+A model that had not written the changes read all 54 changed files of tests, checkers, fixtures and scripts. Where the table says "ran", it ran the former test or a planted fault on the new code.
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| `TestUploadThatDoesNotFitRefusesNoSmallerOne` | Deleted: a new file took its file's name | Weaker, repaired. Ran: it passes, and is back unchanged |
+| `noisy_marks` of `acfl verify` | The rise is judged by the marks that no restore has carried | Weaker, repaired. Ran: with under 30 such marks, a history that releases nothing passed with 4,000 observations. It then judges all marks again. Beside enough other marks, a restored sum that is never released passes, as it did before (ran) |
+| `communities` of `acfl verify` | It excuses a community whose group is joined by one that the operator has merged | Weaker in that case only, accepted by reading: the community keeps its group, and the reviewer's merge or a fold into that group is still reported |
+| `TestErasureOfManyBuffersFitsTheReserve` | A timeout of 5 s instead of 20 | Wrong, repaired. Ran: it also failed on an unlimited disk. With 15 s that control passes |
+| `TestSimultaneousCreationsShareTheDisks` | New; it accepted 15 groups on disks for 8 | It now asserts both plans. Ran: creations in turn pass |
+| `TestNoClientDominatesAReleaseOfADivergedModel` | It constructs the diverged model, instead of seed 20 in format 5 | The same assertion. Ran: seed 20 now passes, and seed 1 in format 5 fails. That regression now has an expected failure and a row |
+| `capacity/limiter_test.go`, `overload_test.go` | Five tests also run without check-ins, which then count no round | Stricter, with the same limits. Ran: they also pass with the former count |
+| `TestGroupThatARollbackReturnsCanBeRolledBack` | Replaced | Stricter. Ran: the former assertion holds |
+| `TestClientThatOnlyTheBackupHasIsNotCountedAgain` | Deleted | Accepted: it required a mechanism. `TestBackupOfAnotherPastLetsEachClientCountOnce` asserts the sizes in both directions |
+| `TestRandomHistoriesKeepEveryGuarantee`, `TestDialectsKeepTheirGroupsWhateverTheirLag` | No exemption of a faulty child; the former rate limit must keep the IDs, and a lower one is the expected failure | Stricter |
+| `inventory_test.go`, the tests of nginx and of the chart | More cases and seeds | Stricter |
+| `registry_property_test.go`, `ledger/backup_test.go`, `selection_test.go`, `mixture_test.go`, `TestLowerKeepFreesAFullDestinationAfterAReplacement` | They expect a new rule | As strict. A device without data makes exactly one more call of its loss function |
+| The other former expected failures: the tiny group, the faulty child, the ask's withdrawal and the pending statistics | The mark is removed | The same or a stronger assertion |
+| All other changed files | New cases, shared set-ups, the drivers' commands and a script's subnet | No assertion changed. `faulttest/` and `models/` are unchanged |
+
+**Known issues.** Each test that the README names has an expected failure. The two of a large upload during flushes and of slow noise pass without their triggers (ran).
+The review added rows for bugs that only the journal had: those two, seed 1, and two errors of `backups --verify`. A third, the idle child of a young group, was then fixed at the price of a narrower row.
+The row on memory now describes a setting below the minimum. Its former case, stored models of ten times the setting, was not run again.
+
+These were open without an expected failure at that commit:
+
+| Bug | Stated in |
+|---|---|
+| A successor remembers only 64 folded children, so a rollback can miss the models of earlier ones | `operations.md` |
+| After a replacement between two unrelated tasks of 0.4.0, or the undoing of an unrelated backup's merge, a client without a signature can be in a wrong group | `backups.md` |
+| A deleted task that is restored forgets its later publications | `delivery.md` |
+| A second task is refused beside a restored one at its group limit; a node accepts too low a memory setting | The README |
+| At a very low quota, 39% of the invited uploads need a resend, instead of 14% | The changelog |
+| A child can start from the former entry of a faulty group that has drifted | [The journal](bugs/child-starts-from-faulty-model.md) |
+
+**Promises.** Two had become weaker, and are restored: a restore keeps the space for an outage, and behind nginx a paused node delays an upload by at most 15 s. The bugs that those changes had fixed, or a part of them, are known issues again.
+`backups.md` promises that `--verify` reports every backup that has disappeared, to which the README lists one exception.
