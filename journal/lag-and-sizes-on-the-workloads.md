@@ -52,3 +52,8 @@ The mean difference is +0.0003, with a standard error of 0.0009, and each pair r
 They lose 0.04 with seed 2 and gain 0.04 and 0.06 with seed 3. Nothing was tuned to these runs.
 
 A generated nightly mixture is 0.001 above 0.3.1, and two others are 0.001 and 0.002 below, so none shows its lead on the recorded ones (K29). `TestNightlyMixtureIsNoWorseThanInAnEarlierRelease` keeps the first within 0.005.
+
+## After the fixes of a child's model
+
+All 21 runs, with nightly `languages`, were made at `d8f52819`. The 18 of the table above have exactly its mean gaps, recovered counts and worst rise, and were identical once more at `fce1d56b` (seeds 1 and 2) or `0459ed31` (seed 3).
+Eight runs of 0.4.0 were repeated too, and gave its recorded figures. Nightly `languages` has 0.1641, 0.1526 and 0.1586, against 0.163, 0.161 and 0.156 with 0.4.0, and a worst rise of 0.023.

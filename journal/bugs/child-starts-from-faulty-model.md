@@ -13,7 +13,7 @@ The histories no longer exempt such a child, and both seeds run by default.
 Of 200 histories in each format, one of format 5 now exceeds the test's limit: in seed 1, a child that starts from the initial model has losses of 0.168, 0.119, 0.139 and 0.082 after ordinary releases. The limit of a rise is 0.02, so `TestReleaseWithTheWeightsOfFormat5DoesNotRaiseTheLossOfANewGroup` is a new expected failure.
 
 **Regression.** The first version also excluded such a group's former entries. The independent tester `children` (a model) let an honest group drift, and new clients arrive with its former data: their excess loss after four rounds was 0.53 to 0.78, against 0.03 with 0.4.0.
-Former entries are now used as before (`TestChildStartsFromTheFormerEntryOfAThirdGroupThatHasDrifted`), so a faulty one can still be a child's start if its group has drifted since.
+Former entries are now used as before (`TestChildStartsFromTheFormerEntryOfAThirdGroupThatHasDrifted`), so a faulty one can still be a child's start if its group has drifted since. `TestChildDoesNotStartFromTheFormerEntryOfAFaultyGroupThatHasDrifted` is that expected failure.
 
 **Failed attempt, and what remains.** A client without the device rule is still offered that entry, trains from it, and so passes it to its group.
 Offering no unchecked entry of another group failed `TestOfferWithoutDeviceRuleIsNoWorseThanInitialModel` without any fault: a community that had drifted, or returned, got errors of 2.21 and 1.44 against the initial model's 1.0.
