@@ -39,6 +39,9 @@ Nothing stored shows how far a model is from convergence, so the group's age sta
 Never following was built, and needs no flag. But a client that moves from the parent to an ordinary child would get an earlier model of the parent, which [was a bug before](../model-registry.md#p3-for-clients-that-do-not-decide).
 The first version had that flaw in 4 of 8 splits of two equal communities, hence the factor of a half: `TestChildWhoseSideTrainedTheHeadNoMoreThanTheOtherFollowsItsParent`.
 
+**Open, and older than this fix.** The independent tester `repairs` (a model) paused a following child, merged it and rolled that back. Until the resumption it had the head of its split (0.8 instead of 0.06), since a fold does not record the paused entry.
+`TestRollbackOfAMergeReturnsAPausedChildWithTheModelThatItHad` is the expected failure.
+
 ## Verdict: the fix stays
 
 These are excess losses of an idle child's offer on a cluster, for clients without the device rule. Local training has 0.09, and the initial model 1.0.

@@ -9,6 +9,7 @@ import (
 	"github.com/acfl/acfl/internal/learn/grouping"
 	"github.com/acfl/acfl/internal/testutil/require"
 	"github.com/acfl/acfl/internal/testutil/xfail"
+	"github.com/acfl/acfl/internal/tools/simulate"
 )
 
 // idleLanguageCase has a trained language, of which changedCount clients move to a dialect at distance. That also has newCount new clients.
@@ -122,20 +123,35 @@ func TestRollbackOfAMergeReturnsAnIdleChildWithItsModel(t *testing.T) {
 	requireNoRise(t, append(distances, f.trainDialect(language, dialect)...))
 }
 
-func TestRollbackOfAMergeReturnsAChildThatStillFollowsItsParent(t *testing.T) {
-	t.Parallel()
+// undoMergeOfFollowingChild merges a child that has followed its parent's releases, and rolls that back.
+// It returns the child's offers before and after.
+func undoMergeOfFollowingChild(t *testing.T, isPaused bool) (before, after simulate.Assignment) {
 	f, language, dialect := idleLanguageCase{idleCount: 100, newCount: 15, distance: dialectDistance}.createCommunities(t, false)
 	for _, device := range dialect.devices {
 		require.NoError(t, f.backend.Upload(t.Context(), f.prepareUpload(device)))
 	}
 	f.flushEpoch(1)
-	f.runRounds(4, 6, language)
-	parent := f.findGroup(language)
-	merge := require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventMerge, Group: f.findGroup(dialect), Successor: parent}))
-	require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventRollback, Group: parent, Version: merge.Version}))
-	actual, expected := f.getAssignment(dialect.devices[0]), f.getAssignment(language.devices[0])
-	require.True(t, actual.Group != parent && actual.Entry == expected.Entry,
-		"group %d offers the entry %s, expected the %s of its parent %d", actual.Group, actual.Entry, expected.Entry, parent)
+	if f.runRounds(4, 6, language); isPaused {
+		require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventPause}))
+	}
+	parent, before := f.getAssignment(language.devices[0]), f.getAssignment(dialect.devices[0])
+	merge := require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventMerge, Group: before.Group, Successor: parent.Group}))
+	require.Value(f.backend.Operate(t.Context(), api.Operation{Type: api.EventRollback, Group: parent.Group, Version: merge.Version}))
+	after = f.getAssignment(dialect.devices[0])
+	require.True(t, before.Entry == parent.Entry && after.Group != parent.Group, "the child did not follow its parent, or has not returned")
+	return before, after
+}
+
+func TestRollbackOfAMergeReturnsAChildThatStillFollowsItsParent(t *testing.T) {
+	t.Parallel()
+	before, after := undoMergeOfFollowingChild(t, false)
+	require.True(t, after.Entry == before.Entry, "the offer is the entry %s, expected %s", after.Entry, before.Entry)
+}
+
+func TestRollbackOfAMergeReturnsAPausedChildWithTheModelThatItHad(t *testing.T) {
+	t.Parallel()
+	before, after := undoMergeOfFollowingChild(t, true)
+	require.True(xfail.Mark(t), slices.Equal(after.Parameters, before.Parameters), "the offer %s is not the model of %s", after.Entry, before.Entry)
 }
 
 // A client can move to the child at any time, and must then get no earlier model than it had.
