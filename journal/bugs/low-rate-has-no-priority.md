@@ -11,5 +11,6 @@
 **Cost.** Below 1.5 invitations a second, each node can invite one more client of a high priority at once. The mean rate is the same.
 That recurs after each pause of the invitations. The independent tester `bursts` (a model) measured it with a quota of 1 a second on 12 nodes and only new clients:
 39% of the invited uploads were refused at first, against 14% before. Their resends passed. A span of half a token would probably cost less, but was not tried.
+`TestLowQuotaInvitesOneClientAtOnceOnEachNode` is its expected failure.
 
 **Test.** `TestSmallGroupGoesFirstAtAnyRate` failed before.

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/acfl/acfl/api"
+	"github.com/acfl/acfl/internal/testutil/require"
+	"github.com/acfl/acfl/internal/testutil/xfail"
 )
 
 const caseCount = 20_000
@@ -142,6 +144,19 @@ func TestSmallGroupGoesFirstAtAnyRate(t *testing.T) {
 			t.Errorf("the invitations are %v at the rate %v, expected 90%% for the small group, and at most the rate", counts, rate)
 		}
 	}
+}
+
+// The quota's burst is that of two seconds, so it refuses the uploads of further invitations.
+func TestLowQuotaInvitesOneClientAtOnceOnEachNode(t *testing.T) {
+	task := Task{Capacity: Capacity{UpdatesPerSecond: 1, Reason: api.DeferralQuota}, NodeCount: 12}
+	pacer, invitedCount := &Pacer{}, 0
+	for clientID := range uint64(10) {
+		if pacer.DecideCheckIn(task, Client{Round: Round{Client: clientID}, IsEligible: true, IsNew: true, Balance: 1}, 0).Reason == "" {
+			invitedCount++
+		}
+	}
+	require.True(t, invitedCount > 0, "no client is invited")
+	require.True(xfail.Mark(t), invitedCount == 1, "one of 12 nodes invited %d clients at once, at a quota of 1 a second", invitedCount)
 }
 
 func TestFloodOfNewClientsDoesNotStarveAnIdleGroup(t *testing.T) {
