@@ -15,3 +15,5 @@ The second fix kept the open mean of the running statistics, so two public means
 **In the same place.** A named task that was restored as `default` got its model's ID, as the independent tester `console` (a model) read in the code. Devices and publishers then took it for any earlier default task of that model. It now gets a random ID.
 
 **Tests.** `TestCopyOfATaskPublishesOnlyTheModelsOfItsOwnClients`, `TestReplacementPublishesOnlyTheModelsOfLaterClients` and `TestRestoreAsTheDefaultTaskGivesANewTaskID`.
+
+**Open.** The independent tester `repairs` (a model) showed that a restore under the same name still keeps the open mean of the statistics: two public files shared 95 of 100 clients. Untried: clear its clients in every restore.

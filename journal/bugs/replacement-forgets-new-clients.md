@@ -28,9 +28,11 @@ Such a backup counted a client twice if only it had the client (`replace_counts_
 The independent tester `upgrades` (a model) showed the latter with `replace_omits_live_only_clients.py`: sizes of 60 and 120 became 123 and 57. The second fix above had caused that.
 
 **Invariant.** After such a backup every client's next update counts as its first, and takes the place of one of the backup's clients while its group has one left (`restored_client_count`).
-A size is then the larger of the backup's and of the clients that have reported since, and exact once all have.
-A transition in progress counts its migrations from 0 again. At first such an update counted as no migration instead, so a true first migration could take a new client's place and be lost.
-The independent tester `copies` (a model) showed that (`TestEachFormerClientMigratesOnceAfterABackupOfAnotherPast`).
+A size is then the larger of the backup's and of the clients that have reported since, and exact once all have. Such an update is no further migration either.
+
+**An open regression.** So a true first migration can take a new client's place and be lost, as the independent tester `copies` (a model) showed. The transition then lasts until an operator ends it, and the sizes stay wrong.
+Counting the migrations from 0 again was built and undone. The independent tester `repairs` (a model) showed that it counted clients twice after an expired transition or a rollback, and that the reviewer then retired a protected group.
+Too low a count only protects a group for longer. Untried: keep the backup's count as a floor, and count anew beside it. `TestEachFormerClientMigratesOnceAfterABackupOfAnotherPast` is the expected failure.
 
 | Rejected | Objection |
 |---|---|

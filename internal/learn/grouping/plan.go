@@ -72,10 +72,10 @@ func (p *Pool) PlanEpoch(updates []Update, now float64) *Plan {
 		if step.Group = update.Group; update.IsProtected {
 			continue
 		}
-		plan.recordMigration(update)
 		if group := plan.seeds[update.Group]; group != nil {
 			group.served = append(group.served, index)
 			if !group.next.state.claimRestoredClient(update) {
+				plan.recordMigration(update)
 				plan.countClient(update, group.next.state)
 			}
 		}

@@ -84,11 +84,11 @@ func (s *SeedState) scaleClientCount(factor float64) {
 // RestartClientCount returns the pool in which all clients that group has counted are restored ones.
 func (p *Pool) RestartClientCount(group *Seed) *Pool {
 	return p.EditSeed(group.ID, func(state *SeedState) {
-		state.RestoredClientCount, state.InheritedClientCount, state.DepartedClientCount = state.getSize(), 0, 0
-		// Each former client will migrate again.
-		if p.IsInTransition(group) {
-			state.Transition.MigratedClientCount = 0
+		// The former clients that have yet to migrate stay anticipated.
+		if !p.AwaitsFormerClients(group) {
+			state.InheritedClientCount = 0
 		}
+		state.RestoredClientCount, state.DepartedClientCount = max(state.getSize()-state.InheritedClientCount, 0), 0
 	})
 }
 

@@ -180,6 +180,10 @@ func (c *cluster) checkHistory(t *testing.T) *verify.Report {
 	require.NoError(t, report.WriteSummary(&summary))
 	if t.Log(summary.String()); !report.Passed {
 		t.Errorf("seed %d failed after the faults %+v", c.seed, report.Faults)
+		for _, event := range report.Events {
+			t.Logf("version %d: %s of group %d, successor %d, child %d: %s",
+				event.Version, event.Type, event.Group, event.Successor, event.Child, event.Evidence)
+		}
 	}
 	c.fullEpochCount = c.sealRecorder.checkSeals(t)
 	return report
