@@ -57,3 +57,6 @@ The regression was first recorded as a cost. A test then showed it for an ordina
 It leaves the former bug in a group that is trained on its first day: `TestIdleChildOfAGroupThatIsTrainedOnItsFirstDayKeepsItsModel` is the expected failure. An older group that is still hardly trained keeps its model, and misses the gain of the last row; that was not measured.
 
 With `--deploy-offers` and seed 1, the fix without that bound changed the mean gap of nightly `dialects` from 0.0661 to 0.0660, and left that of `languages-topical` at 0.0966.
+
+**Open.** The independent tester `repairs` (a model) showed that the bound on the publisher's age misses a task that was created 25 hours before its first client: an initial seed is as old as its task.
+The idle child then stays at 0.23 to 0.48, against 0.09 with 0.4.0. A test in the simulator was dropped, because it also failed without the idle day.
